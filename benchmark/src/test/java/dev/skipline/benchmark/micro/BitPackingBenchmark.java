@@ -57,7 +57,7 @@ public class BitPackingBenchmark extends Microbenchmark {
   @Benchmark
   public void selectInts() {
     UnpackKernels.selectInts(
-        packed,
+        packed, 0,
         Math.min(width, UnpackKernels.MAX_INT_WIDTH),
         selectedHalf,
         0,
@@ -70,6 +70,6 @@ public class BitPackingBenchmark extends Microbenchmark {
   @Benchmark
   public void markRange() {
     UnpackKernels.markRange(
-        packed, width, 0, BitPacker.getMask(width - 1), bitmap, 0, bitmap.length);
+        packed, 0, width, 0, BitPacker.getMask(width - 1), bitmap, 0, bitmap.length);
   }
 }

@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import static java.util.Objects.requireNonNull;
 import dev.skipline.storage.encoding.KeyRange;
 import dev.skipline.core.type.Representation;
@@ -51,9 +52,12 @@ public final class DenseAggregator {
   private long offeredRowCount;
 
   /** A sum, which counts the rows for free. */
-  private @Nullable LongSumSlots countingSum;
+  private @Nullable RowCounter countingSum;
 
-  private long[] packedCounts = {};
+  private long[] rowCounts = {};
+
+  /** The row count of each code at the last {@link #listRecentGroups}; empty before it. */
+  private long[] listedCounts = LongArrays.EMPTY_ARRAY;
 
   /**
    * {@code groupsByCodes} returns the group ID of each code, at the front of an array that it may
@@ -62,6 +66,11 @@ public final class DenseAggregator {
   public DenseAggregator(Aggregator aggregator, UnaryOperator<int[]> groupsByCodes) {
     this.aggregator = aggregator;
     this.groupsByCodes = groupsByCodes;
+  }
+
+  /** Whether sums by so few codes are computed in SIMD lanes. */
+  public static boolean hasMaskedPasses(int codeCount) {
+    return codeCount <= SlotRows.MAX_MASKED_CODES;
   }
 
   /**
@@ -101,6 +110,11 @@ public final class DenseAggregator {
         countingSum = accumulator instanceof LongSumSlots sum ? sum : countingSum;
       }
     }
+    for (SlotAccumulator accumulator : accumulators) {
+      if (countingSum == null && accumulator instanceof DoubleSumSlots sum) {
+        countingSum = sum.startCounting();
+      }
+    }
     supportsInputs = accumulators.size() == inputs.length;
   }
 
@@ -132,8 +146,9 @@ public final class DenseAggregator {
       accumulator.resetSlots(codeCount * replicaCount);
     }
     if (countingSum == null) {
-      packedCounts = SlotAccumulator.fillSlots(packedCounts, codeCount * replicaCount, 0);
+      rowCounts = SlotAccumulator.fillSlots(rowCounts, codeCount * replicaCount, 0);
     }
+    listedCounts = LongArrays.EMPTY_ARRAY;
   }
 
   /**
@@ -163,7 +178,7 @@ public final class DenseAggregator {
       }
     }
     if (countingSum == null) {
-      countRows();
+      rows.addRowCounts(rowCounts);
     }
     for (int input = 0; input < inputs.length; input++) {
       SlotArgument argument = arguments.get(input);
@@ -173,32 +188,41 @@ public final class DenseAggregator {
             .get(input)
             .addOffsets(rows, argument.readOffsets(), requireNonNull(argument.findKeyRange()));
       } else if (!batch.columns().isEmpty()) {
-        accumulators.get(input).addValues(rows.getSlots(), batch.getColumn(0));
+        accumulators.get(input).addValues(rows, batch.getColumn(0));
       }
     }
     return true;
   }
 
-  private void countRows() {
-    long countUnit = 1L << LongSumSlots.COUNT_SHIFT;
-    if (!rows.prefersMaskedCounts()) {
-      DenseKernels.addConstant(rows.getSlots(), rows.getRowCount(), countUnit, packedCounts);
-      return;
-    }
+  private long countRows(int code) {
+    return countingSum == null
+        ? OccupiedCodes.sumRange(rowCounts, code * replicaCount, replicaCount)
+        : countingSum.countRows(code * replicaCount, replicaCount);
+  }
+
+  /** Returns the groups of the rows that were added since the last call or flush. */
+  public int[] listRecentGroups() {
+    listedCounts = LongArrays.grow(listedCounts, codeCount);
+    int[] codes = new int[codeCount];
+    int count = 0;
     for (int code = 0; code < codeCount; code++) {
-      packedCounts[rows.getFirstSlot(code)] += rows.countRows(code) * countUnit;
+      long rowCount = countRows(code);
+      codes[count] = code;
+      count += (int) ((listedCounts[code] - rowCount) >>> 63);
+      listedCounts[code] = rowCount;
     }
+    return Arrays.copyOf(groupsByCodes.apply(Arrays.copyOf(codes, count)), count);
   }
 
-  /** Moves the states to the aggregator, and returns the IDs of their groups. */
-  public int[] flushStates() {
+  /** Moves the states to the aggregator. */
+  public void flushStates() {
     offeredRowCount = 0;
-    return mergeSlots();
+    mergeSlots();
   }
 
-  private int[] mergeSlots() {
+  private void mergeSlots() {
     if (heldRowCount == 0) {
-      return IntArrays.EMPTY_ARRAY;
+      return;
     }
     heldRowCount = 0;
     OccupiedCodes occupied = findOccupiedCodes();
@@ -209,22 +233,19 @@ public final class DenseAggregator {
           groupIds,
           new Batch(occupied.getCount(), accumulators.get(input).buildStates(occupied)));
     }
-    return groupIds;
   }
 
   private OccupiedCodes findOccupiedCodes() {
-    long[] packed = countingSum == null ? packedCounts : countingSum.getPackedSums();
     int[] codes = new int[codeCount];
-    long[] rowCounts = new long[codeCount];
+    long[] codeRowCounts = new long[codeCount];
     int count = 0;
     for (int code = 0; code < codeCount; code++) {
-      long total = OccupiedCodes.sumRange(packed, code * replicaCount, replicaCount);
-      long rowCount = (total + (1L << (LongSumSlots.COUNT_SHIFT - 1))) >>> LongSumSlots.COUNT_SHIFT;
+      long rowCount = countRows(code);
       codes[count] = code;
-      rowCounts[count] = rowCount;
+      codeRowCounts[count] = rowCount;
       count += (int) (-rowCount >>> 63);
     }
     return new OccupiedCodes(
-        Arrays.copyOf(codes, count), Arrays.copyOf(rowCounts, count), replicaCount);
+        Arrays.copyOf(codes, count), Arrays.copyOf(codeRowCounts, count), replicaCount);
   }
 }

@@ -1,5 +1,8 @@
 package dev.skipline.engine.dense;
 
+import static java.util.Objects.requireNonNull;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import dev.skipline.storage.encoding.DecimalResiduals;
 import dev.skipline.storage.encoding.KeyRange;
 import com.google.common.math.IntMath;
 import dev.skipline.core.vector.DoubleVector;
@@ -11,14 +14,43 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Compensated sums of finite doubles. */
-final class DoubleSumSlots extends SlotAccumulator {
+/**
+ * Compensated sums of finite doubles. Narrow decimals are summed as integers, and exactly: each is
+ * a key and a {@link DecimalResiduals residual}.
+ */
+final class DoubleSumSlots extends SlotAccumulator implements RowCounter {
   /** No sum of {@link DenseAggregator#MAX_ROW_COUNT} values of this magnitude overflows. */
   private static final double MAX_MAGNITUDE = Double.MAX_VALUE / 2 / DenseAggregator.MAX_ROW_COUNT;
 
   private double[] sums = {};
   private double[] errors = {};
   private double[] buffer = {};
+
+  /** The rows that are not in {@link #keySums}, if {@link #countsRows}. */
+  private long[] rowCounts = {};
+
+  private boolean countsRows;
+  private final LongSumSlots keySums = new LongSumSlots();
+  private final LongSumSlots residualSums = new LongSumSlots();
+  private int[] residualOffsets = {};
+
+  /** The form of the residuals in {@link #residualSums}; null if the integer sums are unused. */
+  private @Nullable DecimalResiduals heldResiduals;
+
+  private @Nullable KeyRange lastRange;
+  private @Nullable DecimalResiduals lastResiduals;
+
+  /** Makes {@link #countRows} valid from the next reset on, and returns this object. */
+  RowCounter startCounting() {
+    countsRows = true;
+    return this;
+  }
+
+  @Override
+  public long countRows(int firstSlot, int slotCount) {
+    return OccupiedCodes.sumRange(rowCounts, firstSlot, slotCount)
+        + (heldResiduals == null ? 0 : keySums.countRows(firstSlot, slotCount));
+  }
 
   @Override
   void resetSlots(int count) {
@@ -30,6 +62,16 @@ final class DoubleSumSlots extends SlotAccumulator {
     // Only -0.0 leaves every addend unchanged.
     Arrays.fill(sums, 0, count, -0.0);
     Arrays.fill(errors, 0, count, 0);
+    rowCounts = countsRows ? fillSlots(rowCounts, count, 0) : rowCounts;
+    heldResiduals = null;
+  }
+
+  @Override
+  void addValues(SlotRows rows, Vector values) {
+    if (countsRows) {
+      rows.addRowCounts(rowCounts);
+    }
+    super.addValues(rows, values);
   }
 
   @Override
@@ -52,18 +94,55 @@ final class DoubleSumSlots extends SlotAccumulator {
 
   @Override
   boolean acceptsOffsets(KeyRange range, SlotRows rows) {
-    return range.hasDecimals();
+    if (!range.equals(lastRange)) {
+      lastRange = range;
+      lastResiduals = DecimalResiduals.of(range, LongSumSlots.NARROW_BITS);
+    }
+    // Another form visits all slots, which few rows do not repay.
+    return lastResiduals != null
+        && keySums.acceptsOffsets(range, rows)
+        && (lastResiduals.hasSameUnit(heldResiduals)
+            || getSlotCount() <= (heldResiduals == null ? 16 : 1) * rows.getRowCount());
   }
 
   @Override
   void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
-    buffer = DoubleArrays.grow(buffer, rows.getRowCount(), 0);
-    range.decodeDecimals(offsets, rows.getRowCount(), buffer);
-    DenseKernels.addDoubles(rows.getSlots(), buffer, rows.getRowCount(), sums, errors);
+    DecimalResiduals residuals = requireNonNull(lastResiduals);
+    if (!residuals.hasSameUnit(heldResiduals)) {
+      mergeIntegerSums();
+      keySums.resetSlots(getSlotCount());
+      residualSums.resetSlots(getSlotCount());
+      heldResiduals = residuals;
+    }
+    keySums.addOffsets(rows, offsets, range);
+    if (residuals.maxMagnitude() > 0) {
+      residualOffsets = IntArrays.grow(residualOffsets, rows.getRowCount(), 0);
+      residuals.computeOffsets(offsets, rows.getRowCount(), range, residualOffsets);
+      residualSums.addOffsets(rows, residualOffsets, residuals.getRange());
+    }
+  }
+
+  private void mergeIntegerSums() {
+    DecimalResiduals residuals = heldResiduals;
+    for (int slot = 0; residuals != null && slot < getSlotCount(); slot++) {
+      long rowCount = keySums.countRows(slot, 1);
+      if (rowCount > 0) {
+        double sum = residuals.divideKeys(keySums.getSum(slot));
+        errors[slot] +=
+            residuals.computeError(keySums.getSum(slot), residualSums.getSum(slot))
+                + DenseKernels.computeRoundingError(sums[slot], sum);
+        sums[slot] += sum;
+        if (countsRows) {
+          rowCounts[slot] += rowCount;
+        }
+      }
+    }
+    heldResiduals = null;
   }
 
   @Override
   List<Vector> buildStates(OccupiedCodes occupied) {
+    mergeIntegerSums();
     int count = occupied.getCount();
     double[] totalSums = new double[count];
     Arrays.fill(totalSums, -0.0);

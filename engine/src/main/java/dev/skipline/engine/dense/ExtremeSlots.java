@@ -45,7 +45,7 @@ final class ExtremeSlots extends SlotAccumulator {
   @Override
   boolean acceptsOffsets(KeyRange range, SlotRows rows) {
     return range.equals(offsetRange)
-        || rows.prefersMaskedPasses()
+        || rows.getCodeCount() == 1
         || getSlotCount() <= 4 * rows.getRowCount();
   }
 
@@ -59,17 +59,12 @@ final class ExtremeSlots extends SlotAccumulator {
       Arrays.fill(extremeOffsets, 0, getSlotCount(), Integer.MIN_VALUE);
     }
     int count = rows.getRowCount();
-    if (!rows.prefersMaskedPasses()) {
-      OffsetKernels.keepGreatest(
-          requireNonNull(rows.getSlots()), offsets, count, (int) inversion, extremeOffsets);
-      return;
-    }
-    for (int code = 0; code < rows.getCodeCount(); code++) {
-      int slot = rows.getFirstSlot(code);
-      extremeOffsets[slot] =
-          Math.max(
-              extremeOffsets[slot],
-              OffsetKernels.findGreatest(rows.getCodes(), code, offsets, count, (int) inversion));
+    int[] slots = rows.getSlots();
+    if (slots == null) {
+      extremeOffsets[0] =
+          Math.max(extremeOffsets[0], OffsetKernels.findGreatest(offsets, count, (int) inversion));
+    } else {
+      OffsetKernels.keepGreatest(slots, offsets, count, (int) inversion, extremeOffsets);
     }
   }
 

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Sums and row counts in one addition per row. The slots hold at most 2^20 rows, so a long holds
  * their count above a sum of 22-bit values; the higher bits of wider values are summed separately.
  */
-final class LongSumSlots extends SlotAccumulator {
+final class LongSumSlots extends SlotAccumulator implements RowCounter {
   static final int COUNT_SHIFT = 43;
-  private static final int NARROW_BITS = 22;
+  static final int NARROW_BITS = 22;
 
   /** No sum of {@link DenseAggregator#MAX_ROW_COUNT} values of this many bits overflows. */
   private static final int MAX_TOTALED_BITS = COUNT_SHIFT - 1;
@@ -30,9 +30,14 @@ final class LongSumSlots extends SlotAccumulator {
     hasHighSums = false;
   }
 
-  /** Returns each slot's row count times 2^{@link #COUNT_SHIFT}, plus a smaller signed number. */
-  long[] getPackedSums() {
-    return packedSums;
+  @Override
+  public long countRows(int firstSlot, int slotCount) {
+    return unpackCount(OccupiedCodes.sumRange(packedSums, firstSlot, slotCount));
+  }
+
+  /** Returns the count of a sum of packed states. */
+  static long unpackCount(long packed) {
+    return (packed + (1L << (COUNT_SHIFT - 1))) >>> COUNT_SHIFT;
   }
 
   @Override
@@ -59,13 +64,13 @@ final class LongSumSlots extends SlotAccumulator {
 
   @Override
   boolean acceptsOffsets(KeyRange range, SlotRows rows) {
-    long limit = 1L << (rows.prefersMaskedPasses() ? MAX_TOTALED_BITS : NARROW_BITS);
+    long limit = 1L << (rows.prefersMaskedPasses(range.maxOffset()) ? MAX_TOTALED_BITS : NARROW_BITS);
     return range.first() >= -limit && range.getLastKey() < limit;
   }
 
   @Override
   void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
-    if (!rows.prefersMaskedPasses()) {
+    if (!rows.prefersMaskedPasses(range.maxOffset())) {
       OffsetKernels.addOffsets(
           requireNonNull(rows.getSlots()),
           offsets,
@@ -76,18 +81,20 @@ final class LongSumSlots extends SlotAccumulator {
       return;
     }
     prepareHighSums();
+    rows.sumByCode(offsets, range.maxOffset());
     for (int code = 0; code < rows.getCodeCount(); code++) {
-      long rowCount = rows.countRows(code);
-      if (rowCount > 0) {
-        long offsetSum =
-            OffsetKernels.sumOffsets(
-                rows.getCodes(), code, offsets, rows.getRowCount(), range.maxOffset());
-        long sum = range.first() * rowCount + range.step() * offsetSum;
-        int slot = rows.getFirstSlot(code);
-        packedSums[slot] += (rowCount << COUNT_SHIFT) + (sum & ((1L << NARROW_BITS) - 1));
-        highSums[slot] += sum >> NARROW_BITS;
-      }
+      long rowCount = rows.getCodeRowCount(code);
+      long sum = range.first() * rowCount + range.step() * rows.getCodeSum(code);
+      int slot = rows.getFirstSlot(code);
+      packedSums[slot] += (rowCount << COUNT_SHIFT) + (sum & ((1L << NARROW_BITS) - 1));
+      highSums[slot] += sum >> NARROW_BITS;
     }
+  }
+
+  /** Returns the sum of one slot, which must fit a long. */
+  long getSum(int slot) {
+    long narrowSum = (packedSums[slot] << (64 - COUNT_SHIFT)) >> (64 - COUNT_SHIFT);
+    return hasHighSums ? narrowSum + (highSums[slot] << NARROW_BITS) : narrowSum;
   }
 
   @Override

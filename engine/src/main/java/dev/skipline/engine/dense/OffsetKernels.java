@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import java.util.Arrays;
 import static dev.skipline.storage.encoding.Species.INTS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 
@@ -7,78 +8,113 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Aggregates the non-negative offsets of a {@link dev.skipline.storage.encoding.KeyRange} in 32-bit
- * lanes. A kernel with a {@code code} reads the rows whose element of {@code codes} equals it, or
- * all rows if {@code codes} is null.
- */
+/** Aggregates the offsets of a {@link dev.skipline.storage.encoding.KeyRange} in 32-bit lanes. */
 final class OffsetKernels {
-  /** A lane holds the sum of {@link #STRIP_ROWS} fields of this width. */
-  private static final int FIELD_BITS = 23;
+  /** The codes that one masked pass serves. */
+  static final int PASS_CODE_COUNT = 4;
 
-  private static final int STRIP_ROWS = INT_LANES << (Integer.SIZE - FIELD_BITS);
+  /** A lane holds the count of {@link #STRIP_ROWS} fields of this width above their sum. */
+  static final int FIELD_BITS = 17;
+
+  private static final int COUNT_SHIFT = 24;
+  private static final int STRIP_ROWS = INT_LANES << (COUNT_SHIFT - FIELD_BITS);
 
   private OffsetKernels() {}
 
-  static long sumOffsets(
-      int @Nullable [] codes, int code, int[] offsets, int count, int maxOffset) {
-    int vectorEnd = count & -INT_LANES;
+  static long sumOffsets(int[] offsets, int count) {
     long sum = 0;
+    int vectorEnd = count & -INT_LANES;
     for (int from = 0; from < vectorEnd; from += STRIP_ROWS) {
-      int to = Math.min(vectorEnd, from + STRIP_ROWS);
-      for (int shift = 0; shift < Integer.SIZE && maxOffset >>> shift != 0; shift += FIELD_BITS) {
-        sum += sumFields(codes, code, offsets, from, to, shift) << shift;
+      // The low half follows from the sum modulo 2^32 and the sum of the high halves.
+      IntVector wrappedSums = IntVector.zero(INTS);
+      IntVector highSums = IntVector.zero(INTS);
+      for (int i = from, to = Math.min(vectorEnd, from + STRIP_ROWS); i < to; i += INT_LANES) {
+        IntVector vector = IntVector.fromArray(INTS, offsets, i);
+        wrappedSums = wrappedSums.add(vector);
+        highSums = highSums.add(vector.lanewise(VectorOperators.LSHR, Short.SIZE));
       }
+      long highSum = (long) highSums.reduceLanes(VectorOperators.ADD) << Short.SIZE;
+      sum += highSum + (wrappedSums.reduceLanes(VectorOperators.ADD) - (int) highSum);
     }
     for (int i = vectorEnd; i < count; i++) {
-      sum += codes == null || codes[i] == code ? offsets[i] : 0;
+      sum += offsets[i];
     }
     return sum;
   }
 
-  private static long sumFields(
-      int @Nullable [] codes, int code, int[] offsets, int from, int to, int shift) {
-    IntVector sums = IntVector.zero(INTS);
-    int mask = ((1 << FIELD_BITS) - 1) << shift;
-    if (codes == null) {
-      for (int i = from; i < to; i += INT_LANES) {
-        sums =
-            sums.add(
-                IntVector.fromArray(INTS, offsets, i)
-                    .and(mask)
-                    .lanewise(VectorOperators.LSHR, shift));
-      }
-    } else {
-      for (int i = from; i < to; i += INT_LANES) {
-        sums =
-            sums.add(
-                IntVector.fromArray(INTS, offsets, i)
-                    .and(mask)
-                    .lanewise(VectorOperators.LSHR, shift),
-                IntVector.fromArray(INTS, codes, i).eq(code));
+  /**
+   * Counts the rows of each code below {@code codeCount}, and sums the {@link #FIELD_BITS} from bit
+   * {@code shift} of their offsets. The outputs have a multiple of {@link #PASS_CODE_COUNT}
+   * elements, and {@code sums} is added to.
+   *
+   * @param lanes temporary storage for {@link #PASS_CODE_COUNT} vectors
+   */
+  static void sumByCode(
+      int[] codes,
+      int codeCount,
+      int[] offsets,
+      int count,
+      int shift,
+      int[] lanes,
+      int[] rowCounts,
+      long[] sums) {
+    Arrays.fill(rowCounts, 0);
+    int vectorEnd = count & -INT_LANES;
+    for (int from = 0; from < vectorEnd; from += STRIP_ROWS) {
+      int to = Math.min(vectorEnd, from + STRIP_ROWS);
+      for (int code = 0, remaining = to - from; code < codeCount && remaining > 0; code++) {
+        if (code % PASS_CODE_COUNT == 0) {
+          sumFourCodes(codes, code, offsets, from, to, shift, lanes);
+        }
+        IntVector vector = IntVector.fromArray(INTS, lanes, code % PASS_CODE_COUNT * INT_LANES);
+        int rowCount =
+            vector.lanewise(VectorOperators.LSHR, COUNT_SHIFT).reduceLanes(VectorOperators.ADD);
+        sums[code] += (long) vector.and((1 << COUNT_SHIFT) - 1).reduceLanes(VectorOperators.ADD) << shift;
+        rowCounts[code] += rowCount;
+        remaining -= rowCount;
       }
     }
-    long highSum = sums.lanewise(VectorOperators.LSHR, Short.SIZE).reduceLanes(VectorOperators.ADD);
-    return (highSum << Short.SIZE) + sums.and(0xFFFF).reduceLanes(VectorOperators.ADD);
+    for (int i = vectorEnd; i < count; i++) {
+      rowCounts[codes[i]]++;
+      sums[codes[i]] += (long) ((offsets[i] >>> shift) & ((1 << FIELD_BITS) - 1)) << shift;
+    }
   }
 
-  /** Returns the greatest {@code offset ^ inversion}, or the least int if no row has the code. */
-  static int findGreatest(
-      int @Nullable [] codes, int code, int[] offsets, int count, int inversion) {
+  private static void sumFourCodes(
+      int[] codes, int firstCode, int[] offsets, int from, int to, int shift, int[] lanes) {
+    IntVector first = IntVector.zero(INTS);
+    IntVector second = IntVector.zero(INTS);
+    IntVector third = IntVector.zero(INTS);
+    IntVector fourth = IntVector.zero(INTS);
+    for (int i = from; i < to; i += INT_LANES) {
+      IntVector rowCodes = IntVector.fromArray(INTS, codes, i);
+      IntVector fields =
+          IntVector.fromArray(INTS, offsets, i)
+              .lanewise(VectorOperators.LSHR, shift)
+              .and((1 << FIELD_BITS) - 1)
+              .or(1 << COUNT_SHIFT);
+      first = first.add(fields, rowCodes.eq(firstCode));
+      second = second.add(fields, rowCodes.eq(firstCode + 1));
+      third = third.add(fields, rowCodes.eq(firstCode + 2));
+      fourth = fourth.add(fields, rowCodes.eq(firstCode + 3));
+    }
+    first.intoArray(lanes, 0);
+    second.intoArray(lanes, INT_LANES);
+    third.intoArray(lanes, 2 * INT_LANES);
+    fourth.intoArray(lanes, 3 * INT_LANES);
+  }
+
+  /** Returns the greatest {@code offset ^ inversion}. */
+  static int findGreatest(int[] offsets, int count, int inversion) {
     IntVector lanes = IntVector.broadcast(INTS, Integer.MIN_VALUE);
     int i = 0;
     for (; i <= count - INT_LANES; i += INT_LANES) {
-      IntVector keys = IntVector.fromArray(INTS, offsets, i).lanewise(VectorOperators.XOR, inversion);
-      if (codes != null) {
-        keys = keys.blend(Integer.MIN_VALUE, IntVector.fromArray(INTS, codes, i).compare(VectorOperators.NE, code));
-      }
-      lanes = lanes.max(keys);
+      lanes =
+          lanes.max(IntVector.fromArray(INTS, offsets, i).lanewise(VectorOperators.XOR, inversion));
     }
     int greatest = lanes.reduceLanes(VectorOperators.MAX);
     for (; i < count; i++) {
-      if (codes == null || codes[i] == code) {
-        greatest = Math.max(greatest, offsets[i] ^ inversion);
-      }
+      greatest = Math.max(greatest, offsets[i] ^ inversion);
     }
     return greatest;
   }
@@ -86,7 +122,10 @@ final class OffsetKernels {
   /** Adds {@code step * offset + addend} to the state of each row. Its length is a power of two. */
   static void addOffsets(
       int[] slots, int[] offsets, int count, long step, long addend, long[] states) {
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; step == 1 && i < count; i++) {
+      states[slots[i] & (states.length - 1)] += offsets[i] + addend;
+    }
+    for (int i = 0; step != 1 && i < count; i++) {
       states[slots[i] & (states.length - 1)] += step * offsets[i] + addend;
     }
   }

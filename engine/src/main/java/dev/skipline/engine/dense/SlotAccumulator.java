@@ -66,6 +66,11 @@ class SlotAccumulator {
     throw new UnsupportedOperationException("the accumulator takes no offsets");
   }
 
+  /** Adds a column of any values. */
+  void addValues(SlotRows rows, Vector values) {
+    addValues(rows.getSlots(), values);
+  }
+
   /** Returns the state columns of {@code occupied}. */
   List<Vector> buildStates(OccupiedCodes occupied) {
     return List.of(LongVector.of(countValues(occupied)));

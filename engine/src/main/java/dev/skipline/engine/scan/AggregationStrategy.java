@@ -14,11 +14,8 @@ interface AggregationStrategy {
    */
   boolean addRows(AggregationPass pass);
 
-  /**
-   * Flushes the last pass and returns a superset of its group IDs, or returns null if it does not
-   * know them.
-   */
-  default int @Nullable [] flushPassGroups() {
+  /** Returns a superset of the group IDs of the last pass, or null if it does not know them. */
+  default int @Nullable [] listPassGroups() {
     return null;
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.dense.DenseAggregator;
 import java.util.Collections;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.filter.Domain;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * change each aggregate.
  */
 final class ChunkAggregator {
+  /** Fewer rows do not repay a pass for one input. */
+  private static final int MIN_SEPARATED_ROWS = 64;
+
   /** {@code strategies} serves the input when it has its own pass. */
   private record Member(ChunkInput input, StrategyChooser strategies) {}
 
@@ -110,6 +114,7 @@ final class ChunkAggregator {
                 key,
                 selection,
                 selection.countRows(),
+                separatesFrequentCode(inputSet),
                 (subset, code) ->
                     divideByInput(
                         subset, groups.mapCombinations(new int[] {code}, 1)[0], inputSet));
@@ -118,10 +123,17 @@ final class ChunkAggregator {
     }
   }
 
+  /** Each subset decodes the arguments again, which costs more than masked passes over all rows. */
+  private boolean separatesFrequentCode(InputSet inputSet) {
+    return !DenseAggregator.hasMaskedPasses(groups.getCombinationCount())
+        || inputSet.members.stream().allMatch(member -> member.input.countsValues());
+  }
+
   /** {@code group} is the group of all rows, or {@link AggregationPass#NO_GROUP}. */
   private void divideByInput(RowSelection rows, int group, InputSet inputSet) {
     int rowCount = rows.countRows();
     List<ChunkInput> sharingInputs = new ArrayList<>(inputSet.members.size());
+    boolean isSparse = RowBlock.isSparse(rowCount, rows.getPages());
     List<Member> nullableMembers = new ArrayList<>();
     List<Member> boundedMembers = new ArrayList<>();
     for (Member member : inputSet.members) {
@@ -134,7 +146,7 @@ final class ChunkAggregator {
       ColumnReader column = findSeparableColumn(member.input, rowCount);
       if (column != null && reader.isPruningEnabled() && ExtremeBounds.isBoundable(pass)) {
         boundedMembers.add(member);
-      } else if (column != null && column.accessPages(0).getNullCount() > 0) {
+      } else if (column != null && !isSparse && column.accessPages(0).getNullCount() > 0) {
         nullableMembers.add(member);
       } else {
         sharingInputs.add(member.input);
@@ -153,7 +165,7 @@ final class ChunkAggregator {
       }
       AggregationStrategy strategy = inputSet.strategies.addRows(shared);
       if (!boundedMembers.isEmpty()) {
-        addExtremes(shared, boundedMembers, strategy.flushPassGroups());
+        addExtremes(shared, boundedMembers, strategy.listPassGroups());
       }
     }
     for (Member member : nullableMembers) {
@@ -170,7 +182,7 @@ final class ChunkAggregator {
             && !input.stateType().boxed()
             && (Vectors.hasSortKeys(column.getType()) || input.countsValues())
             && groups.isDense()
-            && rowCount >= RowBlock.MIN_BITMAP_ROWS
+            && rowCount >= MIN_SEPARATED_ROWS
         ? column
         : null;
   }

@@ -52,6 +52,7 @@ final class ChunkExpression {
   private final ScanWorkerMemory.Charge charge;
   private final List<ColumnReader> textColumns = new ArrayList<>(0);
   private final Map<Integer, ColumnReader> columns = new LinkedHashMap<>();
+  private final @Nullable ColumnReader plainColumn;
   private @Nullable CodedValues codedValues;
   private @Nullable TimeCoder timeCoder;
   private @Nullable WidenedCodes widenedCodes;
@@ -93,6 +94,8 @@ final class ChunkExpression {
             ? new LookupCodes((Expression.Call) expression, reader)
             : null;
     rowsUntilBranches = reader.isPruningEnabled() && !hasLookup ? MIN_ANALYZED_ROWS : 0;
+    plainColumn =
+        expression instanceof Expression.ColumnReference column ? reader.getColumn(column) : null;
     isCheap = Vectors.hasSortKeys(expression.type()) && !ExpressionOperands.isCostly(expression);
     Set<Expression.ColumnReference> references = Expressions.collectColumns(expression);
     for (Expression.ColumnReference column : references) {
@@ -129,9 +132,7 @@ final class ChunkExpression {
 
   /** Returns the column, if the expression is nothing else. */
   @Nullable ColumnReader findPlainColumn() {
-    return expression instanceof Expression.ColumnReference column
-        ? columns.get(column.column())
-        : null;
+    return plainColumn;
   }
 
   /**

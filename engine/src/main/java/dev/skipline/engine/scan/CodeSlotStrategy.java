@@ -61,12 +61,12 @@ final class CodeSlotStrategy implements AggregationStrategy {
   }
 
   @Override
-  public int @Nullable [] flushPassGroups() {
-    return holdsWholePass ? slots.flushStates() : null;
+  public int @Nullable [] listPassGroups() {
+    return holdsWholePass ? slots.listRecentGroups() : null;
   }
 
   @Override
   public void flushCodeStates() {
-    var _ = slots.flushStates();
+    slots.flushStates();
   }
 }

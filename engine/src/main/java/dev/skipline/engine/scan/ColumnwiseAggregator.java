@@ -132,7 +132,7 @@ final class ColumnwiseAggregator implements AutoCloseable {
         }
         reader.endChunk(0);
       }
-      var _ = slots.flushStates();
+      slots.flushStates();
       pass.inputs.stream()
           .map(Input::coded)
           .filter(Objects::nonNull)

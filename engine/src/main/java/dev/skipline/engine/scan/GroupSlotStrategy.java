@@ -52,6 +52,6 @@ final class GroupSlotStrategy implements AggregationStrategy {
 
   @Override
   public void flushStates() {
-    var _ = slots.flushStates();
+    slots.flushStates();
   }
 }

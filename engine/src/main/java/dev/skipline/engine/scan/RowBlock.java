@@ -13,7 +13,10 @@ final class RowBlock {
   static final int MAX_ROWS = 4 * PAGE_ROWS;
 
   /** Fewer rows are read by row number, which needs no page of slack in the output. */
-  static final int MIN_BITMAP_ROWS = 64;
+  private static final int MIN_BITMAP_ROWS = 64;
+
+  /** With fewer rows per page, all columns share one list of rows and look them up. */
+  private static final int MIN_BITMAP_PAGE_ROWS = PAGE_ROWS / 32;
 
   private final long @Nullable [] bitmap;
   private final long pages;
@@ -47,7 +50,12 @@ final class RowBlock {
 
   /** Returns the row bitmap, or null if the block should be read through {@link #listRows}. */
   long @Nullable [] findBitmap() {
-    return count < MIN_BITMAP_ROWS ? null : bitmap;
+    return isSparse(count, pages) ? null : bitmap;
+  }
+
+  /** Whether {@code rowCount} rows in {@code pages} are read faster by row number. */
+  static boolean isSparse(int rowCount, long pages) {
+    return rowCount < Math.max(MIN_BITMAP_ROWS, Long.bitCount(pages) * MIN_BITMAP_PAGE_ROWS);
   }
 
   /** Whether the block has all rows that its selection has in {@link #getPages}. */
@@ -119,13 +127,7 @@ final class RowBlock {
 
   private int[] listBits(long[] words) {
     int[] listed = new int[count];
-    int index = 0;
-    for (long rest = pages; rest != 0; rest &= rest - 1) {
-      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
-      for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
-        index = BitmapKernels.appendSetBits(words[word], word * Long.SIZE, listed, index);
-      }
-    }
+    BitmapKernels.listRows(words, pages, count, listed);
     return listed;
   }
 }

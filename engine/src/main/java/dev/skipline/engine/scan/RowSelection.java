@@ -137,18 +137,17 @@ final class RowSelection {
   }
 
   int countRows() {
-    int count = 0;
-    for (long rest = pages; rest != 0; rest &= rest + Long.lowestOneBit(rest)) {
-      int firstPage = Long.numberOfTrailingZeros(rest);
-      int endPage = firstPage + Long.numberOfTrailingZeros(~(rest >>> firstPage));
-      count += BitmapKernels.countBits(bitmap, firstPage * PAGE_WORDS, endPage * PAGE_WORDS);
-    }
-    return count;
+    return BitmapKernels.countRows(bitmap, pages);
   }
 
   /** Visits the rows in ascending order. A block is valid only until {@code visitor} returns. */
   void forEachBlock(BlockSplitter splitter, Consumer<RowBlock> visitor) {
     long rest = pages;
+    int rowCount = countRows();
+    if (rest != 0 && rowCount <= RowBlock.MAX_ROWS) {
+      splitter.forEachPiece(new RowBlock(bitmap, rest, rowCount), visitor);
+      return;
+    }
     while (rest != 0) {
       long blockPages = rest;
       int count = 0;
@@ -210,11 +209,7 @@ final class RowSelection {
   }
 
   private void dropEmptyPages() {
-    for (long rest = pages; rest != 0; rest &= rest - 1) {
-      if (countPageRows(Long.numberOfTrailingZeros(rest)) == 0) {
-        pages &= ~Long.lowestOneBit(rest);
-      }
-    }
+    pages = BitmapKernels.findOccupiedPages(bitmap, pages);
   }
 
   private int getFirstWord() {

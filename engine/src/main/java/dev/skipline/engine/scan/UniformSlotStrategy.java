@@ -29,7 +29,7 @@ final class UniformSlotStrategy implements AggregationStrategy {
     }
     // The only code stands for another group in the next pass.
     groupIds[0] = pass.group();
-    var _ = slots.flushStates();
+    slots.flushStates();
     return hasSlots;
   }
 }

@@ -20,14 +20,14 @@ final class UniformSubsets {
 
   /** Visits subsets of {@code selection}, and returns the other rows: it or its scratch. */
   static RowSelection extractSubsets(
-      CodedValues key, RowSelection selection, int rowCount, Visitor visitor) {
+      CodedValues key, RowSelection selection, int rowCount, boolean separatesFrequentCode, Visitor visitor) {
     if (rowCount < MIN_ROW_COUNT) {
       return selection;
     }
     RowSelection others = selection.getScratch();
     others.copyFrom(selection);
     extractPageRuns(key, others, visitor);
-    int frequentCode = key.findFrequentCode();
+    int frequentCode = separatesFrequentCode ? key.findFrequentCode() : -1;
     if (frequentCode < 0 || others.isEmpty()) {
       return others;
     }

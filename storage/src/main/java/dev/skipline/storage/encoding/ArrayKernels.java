@@ -160,6 +160,13 @@ public final class ArrayKernels {
     }
   }
 
+  /** Writes {@code (int) values[i]} to {@code output[offset + i]}. */
+  static void narrowLongs(long[] values, int count, int[] output, int offset) {
+    for (int i = 0; i < count; i++) {
+      output[offset + i] = (int) values[i];
+    }
+  }
+
   /** Sets {@code output[i]} to whether {@code values[i]} equals {@code expected}. */
   static void markEqual(long[] values, int count, long expected, boolean[] output) {
     int i = 0;

@@ -36,15 +36,15 @@ public final class BitmapKernels {
   }
 
   /** Copies {@code wordCount} little-endian words. */
-  static void convertToWords(byte[] bytes, int wordCount, long[] words) {
+  static void convertToWords(byte[] bytes, int offset, int wordCount, long[] words) {
     int word = 0;
     for (; word <= wordCount - LONG_LANES; word += LONG_LANES) {
-      ByteVector.fromArray(BYTES, bytes, word * Long.BYTES)
+      ByteVector.fromArray(BYTES, bytes, offset + word * Long.BYTES)
           .reinterpretAsLongs()
           .intoArray(words, word);
     }
     for (; word < wordCount; word++) {
-      words[word] = LittleEndian.getLong(bytes, word * Long.BYTES);
+      words[word] = LittleEndian.getLong(bytes, offset + word * Long.BYTES);
     }
   }
 
@@ -69,6 +69,111 @@ public final class BitmapKernels {
       indexes[newCount++] = firstIndex + Long.numberOfTrailingZeros(rest);
     }
     return newCount;
+  }
+
+  /**
+   * Like {@link #appendSetBits}, for {@code wordCount} words that have few set bits each. Up to
+   * four elements after the new count may change.
+   */
+  public static int appendSparseBits(
+      long[] words, int firstWord, int wordCount, int firstIndex, int[] indexes, int count) {
+    int next = count;
+    for (int word = 0; word < wordCount; word++) {
+      long bits = words[firstWord + word];
+      int first = firstIndex + word * Long.SIZE;
+      int end = next + Long.bitCount(bits);
+      // Writing four indexes at a time, present or not, makes the branch predictable.
+      for (boolean isPending = end <= indexes.length - 4; isPending; isPending = bits != 0) {
+        indexes[next] = first + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+        indexes[next + 1] = first + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+        indexes[next + 2] = first + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+        indexes[next + 3] = first + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+        next += 4;
+      }
+      for (; bits != 0; bits &= bits - 1) {
+        indexes[next++] = first + Long.numberOfTrailingZeros(bits);
+      }
+      next = end;
+    }
+    return next;
+  }
+
+  /** Lists the {@code rowCount} rows that {@code bitmap} has in {@code pages}. */
+  public static void listRows(long[] bitmap, long pages, int rowCount, int[] rows) {
+    boolean isSparse = rowCount <= Long.bitCount(pages) * PAGE_WORDS * 4;
+    int count = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      if (isSparse) {
+        count = appendSparseBits(bitmap, firstWord, PAGE_WORDS, firstWord * Long.SIZE, rows, count);
+        continue;
+      }
+      for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
+        count = appendSetBits(bitmap[word], word * Long.SIZE, rows, count);
+      }
+    }
+  }
+
+  /** Returns the number of rows that {@code bitmap} has in {@code pages}. */
+  public static int countRows(long[] bitmap, long pages) {
+    int count = 0;
+    for (long rest = pages; rest != 0; rest &= rest + Long.lowestOneBit(rest)) {
+      int firstPage = Long.numberOfTrailingZeros(rest);
+      int endPage = firstPage + Long.numberOfTrailingZeros(~(rest >>> firstPage));
+      count += countBits(bitmap, firstPage * PAGE_WORDS, endPage * PAGE_WORDS);
+    }
+    return count;
+  }
+
+  /** Returns those {@code pages} in which {@code bitmap} has a row. */
+  public static long findOccupiedPages(long[] bitmap, long pages) {
+    long occupied = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      LongVector union = LongVector.fromArray(LONGS, bitmap, firstWord);
+      for (int word = LONG_LANES; word < PAGE_WORDS; word += LONG_LANES) {
+        union = union.or(LongVector.fromArray(LONGS, bitmap, firstWord + word));
+      }
+      occupied |= union.compare(VectorOperators.NE, 0).anyTrue() ? Long.lowestOneBit(rest) : 0;
+    }
+    return occupied;
+  }
+
+  /**
+   * Returns the position of the first of the ascending unsigned {@code bytes[from..to)} that is not
+   * below {@code bound}, or {@code to}. A vector of any content must follow them.
+   */
+  static int findCeiling(byte[] bytes, int from, int to, byte bound) {
+    int position = from;
+    int lowerCount;
+    do {
+      long lower =
+          ByteVector.fromArray(BYTES, bytes, position).compare(VectorOperators.ULT, bound).toLong();
+      lowerCount = Long.numberOfTrailingZeros(~lower);
+      position += lowerCount;
+    } while (lowerCount == BYTE_LANES && position < to);
+    return Math.min(position, to);
+  }
+
+  /**
+   * Writes {@code addend} plus each of {@code count} unsigned bytes to {@code output[offset..]}.
+   * It reads and writes whole vectors, at least one.
+   */
+  static void widenBytes(byte[] bytes, int from, int count, int addend, int[] output, int offset) {
+    int i = 0;
+    do {
+      ((IntVector)
+              ByteVector.fromArray(Species.QUARTER_BYTES, bytes, from + i)
+                  .convertShape(VectorOperators.B2I, INTS, 0))
+          .and(0xFF)
+          .add(addend)
+          .intoArray(output, offset + i);
+      i += INT_LANES;
+    } while (i < count);
   }
 
   /** Lists the rows below {@code rowCount} that are not NULL, and returns their count. */

@@ -22,8 +22,8 @@ abstract sealed class CodedChunk implements ColumnChunk
     }
   }
 
-  /** A page with at most this many selected rows is filtered by random access. */
-  private static final int MAX_RANDOM_ACCESS_ROWS = 6;
+  /** Rows are filtered by lookup if at most one in this many is selected. */
+  private static final int MIN_LOOKUP_SPARSITY = 64;
 
   final RowCodes codes;
   private @Nullable Domain lastDomain;
@@ -107,27 +107,18 @@ abstract sealed class CodedChunk implements ColumnChunk
   public final long retainCodes(CodeSet matching, long pages, long[] bitmap) {
     long possiblePages = getPageSynopses().findPossibleUnits(matching, pages);
     long fullPages = getPageSynopses().findFullUnits(matching, possiblePages);
-    long remainingPages = 0;
-    long densePages = 0;
-    for (long rest = pages; rest != 0; rest &= rest - 1) {
+    for (long rest = pages & ~possiblePages; rest != 0; rest &= rest - 1) {
       int page = Long.numberOfTrailingZeros(rest);
-      long pageBit = 1L << page;
-      if ((possiblePages & pageBit) == 0) {
-        Arrays.fill(bitmap, page * PAGE_WORDS, (page + 1) * PAGE_WORDS, 0);
-      } else if ((fullPages & pageBit) != 0) {
-        remainingPages |= hasMoreRows(bitmap, page, 0) ? pageBit : 0;
-      } else if (hasMoreRows(bitmap, page, MAX_RANDOM_ACCESS_ROWS)) {
-        densePages |= pageBit;
-      } else {
-        remainingPages |= filterRows(matching, page, bitmap) ? pageBit : 0;
-      }
+      Arrays.fill(bitmap, page * PAGE_WORDS, (page + 1) * PAGE_WORDS, 0);
     }
-    return remainingPages | filterPages(matching, densePages, bitmap);
-  }
-
-  private static boolean hasMoreRows(long[] bitmap, int page, int limit) {
-    return Long.bitCount(bitmap[page * PAGE_WORDS]) > limit
-        || BitmapKernels.countPageRows(bitmap, page) > limit;
+    long testedPages = BitmapKernels.findOccupiedPages(bitmap, possiblePages & ~fullPages);
+    int rowCount = BitmapKernels.countRows(bitmap, testedPages);
+    if (rowCount * MIN_LOOKUP_SPARSITY >= Long.bitCount(testedPages) * PAGE_ROWS) {
+      return BitmapKernels.findOccupiedPages(bitmap, fullPages)
+          | filterPages(matching, testedPages, bitmap);
+    }
+    filterRows(matching, testedPages, rowCount, bitmap);
+    return BitmapKernels.findOccupiedPages(bitmap, fullPages | testedPages);
   }
 
   /** Filters the pages in runs of consecutive ones, and returns those that keep a row. */
@@ -144,18 +135,13 @@ abstract sealed class CodedChunk implements ColumnChunk
     return remainingPages;
   }
 
-  private boolean filterRows(CodeSet matching, int page, long[] bitmap) {
-    long remaining = 0;
-    for (int word = page * PAGE_WORDS; word < (page + 1) * PAGE_WORDS; word++) {
-      for (long rest = bitmap[word]; rest != 0; rest &= rest - 1) {
-        if (!matching.contains(
-            codes.sequence().get(word * Long.SIZE + Long.numberOfTrailingZeros(rest)))) {
-          bitmap[word] ^= Long.lowestOneBit(rest);
-        }
-      }
-      remaining |= bitmap[word];
+  private void filterRows(CodeSet matching, long pages, int rowCount, long[] bitmap) {
+    int[] rows = ReadBuffers.get().ints;
+    BitmapKernels.listRows(bitmap, pages, rowCount, rows);
+    long[] rowCodes = loadCodes(rows, rowCount);
+    for (int i = 0; i < rowCount; i++) {
+      bitmap[rows[i] / Long.SIZE] ^= (matching.contains(rowCodes[i]) ? 0L : 1L) << rows[i];
     }
-    return remaining != 0;
   }
 
   /**
@@ -241,10 +227,7 @@ abstract sealed class CodedChunk implements ColumnChunk
 
   @Override
   public final void readCodes(int[] rows, int count, int[] output) {
-    long[] rowCodes = loadCodes(rows, count);
-    for (int i = 0; i < count; i++) {
-      output[i] = (int) rowCodes[i];
-    }
+    ArrayKernels.narrowLongs(loadCodes(rows, count), count, output, 0);
   }
 
   @Override

@@ -27,7 +27,7 @@ public record DoubleFormat(boolean isFloat, int scale) {
   };
 
   /** Adding this rounds a magnitude below 2^51 to an integer held in the low bits of the sum. */
-  private static final double ROUNDING_BIAS = 0x1.8p52;
+  static final double ROUNDING_BIAS = 0x1.8p52;
 
   private static final long ROUNDING_BIAS_BITS = Double.doubleToRawLongBits(ROUNDING_BIAS);
 
@@ -89,67 +89,57 @@ public record DoubleFormat(boolean isFloat, int scale) {
     }
   }
 
+  double getDivisor() {
+    return POWERS_OF_TEN[scale];
+  }
+
+  /** Returns the low significand bits that are 0 in every value. */
+  long getDroppedBits() {
+    return isFloat ? (1L << FLOAT_SHIFT) - 1 : 0;
+  }
+
   /** Decodes whole vectors of keys and returns their number. */
   private int decodeDecimals(long[] keys, int count, double[] output) {
+    long droppedBits = getDroppedBits();
+    double divisor = getDivisor();
     int i = 0;
     for (; i <= count - Species.LONG_LANES; i += Species.LONG_LANES) {
-      LongVector.fromArray(Species.LONGS, keys, i)
-          .add(ROUNDING_BIAS_BITS)
-          .reinterpretAsDoubles()
-          .sub(ROUNDING_BIAS)
-          .intoArray(output, i);
+      DoubleVector dividends =
+          LongVector.fromArray(Species.LONGS, keys, i)
+              .add(ROUNDING_BIAS_BITS)
+              .reinterpretAsDoubles()
+              .sub(ROUNDING_BIAS);
+      roundQuotients(divideKeys(dividends, divisor), droppedBits).intoArray(output, i);
     }
-    scaleKeys(output, i);
     return i;
   }
 
-  /** Decodes the keys {@code first + step * offsets[i]} of a decimal format. */
-  void decodeOffsets(int[] offsets, int count, long first, long step, double[] output) {
-    int i = 0;
-    for (; i <= count - Species.LONG_LANES; i += Species.LONG_LANES) {
-      // Keys are below 2^50, so this arithmetic is exact.
-      ((DoubleVector)
-              IntVector.fromArray(Species.HALF_INTS, offsets, i)
-                  .convertShape(VectorOperators.I2D, Species.DOUBLES, 0))
-          .mul((double) step)
-          .add((double) first)
-          .intoArray(output, i);
+  /**
+   * A product with the reciprocal, corrected by its exact remainder, is within 2^-50 units in the
+   * last place of the quotient. The quotient is at least 2^-34 units from a rounding boundary,
+   * because the divisor's odd factor is below 2^33. So both round alike.
+   */
+  static DoubleVector divideKeys(DoubleVector keys, double divisor) {
+    if (!Species.HAS_FMA) {
+      return keys.div(divisor);
     }
-    scaleKeys(output, i);
-    for (; i < count; i++) {
-      output[i] = decodeKey(first + step * offsets[i]);
-    }
+    DoubleVector reciprocals = DoubleVector.broadcast(Species.DOUBLES, 1 / divisor);
+    DoubleVector estimates = keys.mul(reciprocals);
+    return estimates
+        .fma(DoubleVector.broadcast(Species.DOUBLES, -divisor), keys)
+        .fma(reciprocals, estimates);
   }
 
   /**
-   * Replaces whole vectors of keys by their values.
-   *
-   * <p>A product with the reciprocal, corrected by its exact remainder, is within 2^-50 units in the
-   * last place of the quotient. The quotient is at least 2^-34 units from a rounding boundary,
-   * because the divisor's odd factor is below 2^33. So both round alike, and no division is needed.
-   *
-   * <p>A quotient is 0 or in the range of normal floats, so rounding its bits to the nearest even
+   * A quotient is 0 or in the range of normal floats, so rounding its bits to the nearest even
    * multiple of 2^29 rounds it to a float.
    */
-  private void scaleKeys(double[] values, int count) {
-    long droppedBits = isFloat ? (1L << FLOAT_SHIFT) - 1 : 0;
-    DoubleVector divisor = DoubleVector.broadcast(Species.DOUBLES, POWERS_OF_TEN[scale]);
-    DoubleVector negatedDivisor = divisor.neg();
-    DoubleVector reciprocal = DoubleVector.broadcast(Species.DOUBLES, 1 / POWERS_OF_TEN[scale]);
-    for (int i = 0; i < count; i += Species.LONG_LANES) {
-      DoubleVector keys = DoubleVector.fromArray(Species.DOUBLES, values, i);
-      DoubleVector estimates = keys.mul(reciprocal);
-      LongVector bits =
-          (Species.HAS_FMA
-                  ? estimates.fma(negatedDivisor, keys).fma(reciprocal, estimates)
-                  : keys.div(divisor))
-              .reinterpretAsLongs();
-      bits.add(droppedBits >>> 1)
-          .add(bits.lanewise(VectorOperators.LSHR, FLOAT_SHIFT).and(droppedBits & 1))
-          .and(~droppedBits)
-          .reinterpretAsDoubles()
-          .intoArray(values, i);
-    }
+  static DoubleVector roundQuotients(DoubleVector quotients, long droppedBits) {
+    LongVector bits = quotients.reinterpretAsLongs();
+    return bits.add(droppedBits >>> 1)
+        .add(bits.lanewise(VectorOperators.LSHR, FLOAT_SHIFT).and(droppedBits & 1))
+        .and(~droppedBits)
+        .reinterpretAsDoubles();
   }
 
   private boolean fitsSample(double[] values, int count) {

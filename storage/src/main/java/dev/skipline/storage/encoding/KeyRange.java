@@ -31,9 +31,4 @@ public record KeyRange(long first, long step, int maxOffset, @Nullable DoubleFor
   public boolean hasDecimals() {
     return format != null && format.isDecimal();
   }
-
-  /** Decodes {@code offsets[0..count)}, which are not NULL's. Requires {@link #hasDecimals}. */
-  public void decodeDecimals(int[] offsets, int count, double[] output) {
-    requireNonNull(format).decodeOffsets(offsets, count, first, step, output);
-  }
 }

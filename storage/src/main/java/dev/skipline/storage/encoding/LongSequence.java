@@ -26,7 +26,7 @@ abstract sealed class LongSequence
    */
   private static final int RANDOM_ACCESS_COST = 128;
 
-  /** The least number of indexes that repays the fixed cost of a bulk read. */
+  /** The least number of indexes that repays the fixed cost of a bulk read or a batch lookup. */
   private static final int MIN_BULK_COUNT = 6;
 
   static LongSequence open(ChecksummedFile file, ByteCursor descriptor, int length) {
@@ -37,7 +37,7 @@ abstract sealed class LongSequence
     int tag = descriptor.readByte();
     if (tag <= BitPacker.MAX_UNALIGNED_WIDTH || tag == Long.SIZE) {
       long base = descriptor.readSignedVarLong();
-      return new PackedSequence(file, tag == 0 ? 0 : descriptor.readOffset(), tag, base);
+      return new PackedSequence(file, tag == 0 ? 0 : descriptor.readOffset(), length, tag, base);
     }
     Corruption.check(depth < MAX_DEPTH, "sequence encodings are nested too deeply");
     return switch (tag) {
@@ -57,6 +57,17 @@ abstract sealed class LongSequence
 
   /** Reads the values plus {@code addend}, which costs nothing extra. */
   abstract void readLongs(int from, int to, long addend, long[] output, int offset);
+
+  /**
+   * Writes the values at {@code indexes[from..to)}, plus {@code addend}, to {@code
+   * output[offset..]}, and reads only the blocks that hold them. The indexes are at most {@link
+   * SelectedRange#MAX_ROWS} and do not descend.
+   */
+  abstract void lookUpLongs(
+      int[] indexes, int from, int to, long addend, long[] output, int offset);
+
+  /** Returns the number of values that a bulk read decodes in the time of one batch lookup. */
+  abstract int getLookupCost();
 
   /** Like {@link #readLongs}, for sequences whose values all fit an int. */
   abstract void readInts(int from, int to, int[] output, int offset);
@@ -111,10 +122,7 @@ abstract sealed class LongSequence
     } else if (prefersBulkRead(range)) {
       selectLongsInBulk(range, addend, output, offset);
     } else {
-      int[] indexes = range.listIndexes();
-      for (int i = 0; i < range.count(); i++) {
-        output[offset + i] = get(indexes[i]) + addend;
-      }
+      lookUpBatch(range.listIndexes(), 0, range.count(), addend, output, offset);
     }
   }
 
@@ -124,21 +132,29 @@ abstract sealed class LongSequence
     } else if (prefersBulkRead(range)) {
       selectIntsInBulk(range, output, offset);
     } else {
-      int[] indexes = range.listIndexes();
-      for (int i = 0; i < range.count(); i++) {
-        output[offset + i] = (int) get(indexes[i]);
-      }
+      long[] values = ReadBuffers.get().longs;
+      lookUpBatch(range.listIndexes(), 0, range.count(), 0, values, 0);
+      ArrayKernels.narrowLongs(values, range.count(), output, offset);
     }
   }
 
   private boolean prefersBulkRead(SelectedRange range) {
-    return range.count() >= MIN_BULK_COUNT
-        && range.count() * getRandomAccessCost() >= range.getLength();
+    return repaysBulkRead(range.count(), range.getLength());
   }
 
-  /** See {@link #RANDOM_ACCESS_COST}. */
-  int getRandomAccessCost() {
-    return RANDOM_ACCESS_COST;
+  private boolean repaysBulkRead(int count, int span) {
+    return count >= MIN_BULK_COUNT && count * getLookupCost() >= span;
+  }
+
+  private void lookUpBatch(
+      int[] indexes, int from, int to, long addend, long[] output, int offset) {
+    if (to - from >= MIN_BULK_COUNT) {
+      lookUpLongs(indexes, from, to, addend, output, offset);
+      return;
+    }
+    for (int i = from; i < to; i++) {
+      output[offset + i - from] = get(indexes[i]) + addend;
+    }
   }
 
   /** Decodes each page in place and drops the unselected values. */
@@ -166,15 +182,24 @@ abstract sealed class LongSequence
 
   /** Reads the values at the strictly ascending {@code indexes[0..count)}. */
   final void gatherLongs(int[] indexes, int count, long[] output) {
-    int start = 0;
-    while (start < count) {
-      int end = findWindowEnd(indexes, start, count);
+    for (int start = 0, end; start < count; start = end) {
+      end = Math.min(count, start + SelectedRange.MAX_ROWS);
+      if (repaysBulkRead(end - start, indexes[end - 1] + 1 - indexes[start])) {
+        gatherWindows(indexes, start, end, output);
+      } else {
+        lookUpBatch(indexes, start, end, 0, output, start);
+      }
+    }
+  }
+
+  /** Decodes a page at a time, except where the indexes are sparse. */
+  private void gatherWindows(int[] indexes, int first, int limit, long[] output) {
+    for (int start = first, end; start < limit; start = end) {
+      end = findWindowEnd(indexes, start, limit);
       int from = indexes[start];
       int span = indexes[end - 1] + 1 - from;
-      if (!prefersBulkRead(end - start, span)) {
-        for (int i = start; i < end; i++) {
-          output[i] = get(indexes[i]);
-        }
+      if (!repaysBulkRead(end - start, span)) {
+        lookUpBatch(indexes, start, end, 0, output, start);
       } else if (span == end - start) {
         readLongs(from, from + span, output, start);
       } else {
@@ -184,7 +209,6 @@ abstract sealed class LongSequence
           output[i] = window[indexes[i] - from];
         }
       }
-      start = end;
     }
   }
 

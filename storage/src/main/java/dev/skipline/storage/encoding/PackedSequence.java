@@ -1,5 +1,6 @@
 package dev.skipline.storage.encoding;
 
+import dev.skipline.storage.io.LittleEndian;
 import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ChecksummedFile;
 import java.util.Arrays;
@@ -12,14 +13,21 @@ final class PackedSequence extends LongSequence {
   /** A bit for each code pays off if at least one value is tested for so many codes. */
   private static final int MAX_BITMAP_CODES_PER_VALUE = 256;
 
-  private final ChecksummedFile file;
-  private final int dataOffset;
+  private final VerifiedRange data;
+
+  /** The position of the first value in {@link #data}. */
+  private final int dataStart;
+
   private final int width;
   private final long base;
 
-  PackedSequence(ChecksummedFile file, int dataOffset, int width, long base) {
-    this.file = file;
-    this.dataOffset = dataOffset;
+  PackedSequence(ChecksummedFile file, int dataOffset, int length, int width, long base) {
+    this(new VerifiedRange(file, dataOffset, (int) BitPacker.countBytes(length, width)), 0, width, base);
+  }
+
+  PackedSequence(VerifiedRange data, int dataStart, int width, long base) {
+    this.data = data;
+    this.dataStart = dataStart;
     this.width = width;
     this.base = base;
   }
@@ -30,7 +38,7 @@ final class PackedSequence extends LongSequence {
       return base;
     }
     int bit = index * width;
-    return base + ((file.getLong(dataOffset + (bit >>> 3)) >>> (bit & 7)) & (-1L >>> -width));
+    return base + ((data.getLong(dataStart + (bit >>> 3)) >>> (bit & 7)) & (-1L >>> -width));
   }
 
   @Override
@@ -39,14 +47,19 @@ final class PackedSequence extends LongSequence {
       Arrays.fill(output, offset, offset + to - from, base + addend);
       return;
     }
-    int index = from;
-    for (; index < to && index % Byte.SIZE != 0; index++) {
-      output[offset + index - from] = get(index) + addend;
+    int index = Math.min(to, (from + Byte.SIZE - 1) & -Byte.SIZE);
+    if (from < index) {
+      int position = loadValues(from & -Byte.SIZE, index - (from & -Byte.SIZE));
+      for (int i = from; i < index; i++) {
+        output[offset + i - from] =
+            (base + addend + BitPacker.getValue(data.getBytes(), position, width, i % Byte.SIZE));
+      }
     }
     for (; index < to; index += SelectedRange.MAX_ROWS) {
       int count = Math.min(SelectedRange.MAX_ROWS, to - index);
+      int position = loadValues(index, count);
       UnpackKernels.unpackLongs(
-          copyPacked(index, count), 0, width, count, base + addend, output, offset + index - from);
+          data.getBytes(), position, width, count, base + addend, output, offset + index - from);
     }
   }
 
@@ -56,21 +69,47 @@ final class PackedSequence extends LongSequence {
       Arrays.fill(output, offset, offset + to - from, (int) base);
       return;
     }
-    int index = from;
-    for (; index < to && index % Byte.SIZE != 0; index++) {
-      output[offset + index - from] = (int) get(index);
+    int index = Math.min(to, (from + Byte.SIZE - 1) & -Byte.SIZE);
+    if (from < index) {
+      int position = loadValues(from & -Byte.SIZE, index - (from & -Byte.SIZE));
+      for (int i = from; i < index; i++) {
+        output[offset + i - from] =
+            (int) (base + BitPacker.getValue(data.getBytes(), position, width, i % Byte.SIZE));
+      }
     }
     for (; index < to; index += SelectedRange.MAX_ROWS) {
       int count = Math.min(SelectedRange.MAX_ROWS, to - index);
+      int position = loadValues(index, count);
       UnpackKernels.unpackInts(
-          copyPacked(index, count), 0, width, count, (int) base, output, offset + index - from);
+          data.getBytes(), position, width, count, (int) base, output, offset + index - from);
     }
   }
 
-  /** A bulk read is bound by memory bandwidth, so it gets slower with the width. */
   @Override
-  int getRandomAccessCost() {
-    return 1024 / (width + 4);
+  void lookUpLongs(int[] indexes, int from, int to, long addend, long[] output, int offset) {
+    if (width == 0) {
+      Arrays.fill(output, offset, offset + to - from, base + addend);
+      return;
+    }
+    long mask = -1L >>> -width;
+    for (int i = from; i < to; ) {
+      int firstBit = indexes[i] * width;
+      int lastByte = dataStart + ((firstBit + width - 1) >>> 3);
+      int end = Math.max(lastByte + 1, data.findBlockEnd(lastByte));
+      int origin = data.loadBytes(dataStart + (firstBit >>> 3), end) + dataStart;
+      byte[] bytes = data.getBytes();
+      int lastBit = (end - dataStart) * Byte.SIZE - width;
+      for (; i < to && indexes[i] * width <= lastBit; i++) {
+        int bit = indexes[i] * width;
+        output[offset + i - from] =
+            base + addend + ((LittleEndian.getLong(bytes, origin + (bit >>> 3)) >>> (bit & 7)) & mask);
+      }
+    }
+  }
+
+  @Override
+  int getLookupCost() {
+    return canCompressInts() ? 16 : 8;
   }
 
   @Override
@@ -102,8 +141,10 @@ final class PackedSequence extends LongSequence {
   }
 
   private void compressInts(SelectedRange range, int addend, int[] output, int offset) {
+    int position = loadValues(range.from(), range.getLength());
     UnpackKernels.selectInts(
-        copyPacked(range.from(), range.getLength()),
+        data.getBytes(),
+        position,
         width,
         range.words(),
         range.firstWord(),
@@ -148,14 +189,14 @@ final class PackedSequence extends LongSequence {
         lookUpMatches(codes, start, count, bitmap, word);
         continue;
       }
-      byte[] packed = copyPacked(start, count);
+      int position = loadValues(start, count);
       for (int range = firstRange;
           range < codes.getRangeCount() && codes.getLow(range) <= maximum;
           range++) {
         long low = Math.max(base, codes.getLow(range)) - base;
         long high = Math.min(maximum, codes.getHigh(range)) - base;
         UnpackKernels.markRange(
-            packed, width, low, high, bitmap, word, Math.ceilDiv(count, Long.SIZE));
+            data.getBytes(), position, width, low, high, bitmap, word, Math.ceilDiv(count, Long.SIZE));
       }
     }
   }
@@ -190,12 +231,10 @@ final class PackedSequence extends LongSequence {
     }
   }
 
-  /** Returns the bytes of {@code count} values from index {@code from}, a multiple of 8. */
-  private byte[] copyPacked(int from, int count) {
-    byte[] packed = ReadBuffers.get().packed;
-    file.copyBytes(
-        dataOffset + from / Byte.SIZE * width, (int) BitPacker.countBytes(count, width), packed, 0);
-    return packed;
+  /** Returns the position in {@code data.getBytes()} of values from a multiple of 8. */
+  private int loadValues(int from, int count) {
+    int first = dataStart + from / Byte.SIZE * width;
+    return data.loadBytes(first, first + (int) BitPacker.countBytes(count, width)) + first;
   }
 
   @Override

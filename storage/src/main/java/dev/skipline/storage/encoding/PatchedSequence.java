@@ -87,8 +87,27 @@ final class PatchedSequence extends LongSequence {
   }
 
   @Override
-  int getRandomAccessCost() {
-    return 256;
+  void lookUpLongs(int[] indexes, int from, int to, long addend, long[] output, int offset) {
+    frame.lookUpLongs(indexes, from, to, addend, output, offset);
+    ReadBuffers.Level patches = ReadBuffers.get().levels[depth];
+    int[] ranks = patches.positions;
+    positions.findIndexes(indexes, from, to, ranks);
+    int count = 0;
+    for (int i = 0; i < to - from; i++) {
+      int rank = ranks[i];
+      ranks[count] = rank;
+      patches.targets[count] = offset + i;
+      count += ~rank >>> 31;
+    }
+    exceptions.lookUpLongs(ranks, 0, count, addend, patches.values, 0);
+    for (int i = 0; i < count; i++) {
+      output[patches.targets[i]] = patches.values[i];
+    }
+  }
+
+  @Override
+  int getLookupCost() {
+    return 32;
   }
 
   @Override
@@ -99,7 +118,7 @@ final class PatchedSequence extends LongSequence {
       exceptions.selectLongs(patched, addend, output, offset);
       return;
     }
-    frame.selectLongsInBulk(range, addend, output, offset);
+    frame.selectLongs(range, addend, output, offset);
     if (patched.count() == 0) {
       return;
     }
@@ -124,7 +143,7 @@ final class PatchedSequence extends LongSequence {
       exceptions.selectInts(patched, output, offset);
       return;
     }
-    frame.selectIntsInBulk(range, output, offset);
+    frame.selectInts(range, output, offset);
     if (patched.count() == 0) {
       return;
     }

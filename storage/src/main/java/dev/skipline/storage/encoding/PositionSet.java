@@ -16,9 +16,8 @@ import java.util.Arrays;
 final class PositionSet {
   private static final int GROUP_LENGTH = 256;
 
-  private final ChecksummedFile file;
+  private final VerifiedRange data;
   private final int memberCount;
-  private final int ranksOffset;
   private final int membersOffset;
   private final boolean isBitmap;
   private final int length;
@@ -29,12 +28,12 @@ final class PositionSet {
   private long convertedPages;
 
   PositionSet(ChecksummedFile file, ByteCursor descriptor, int length) {
-    this.file = file;
     this.length = length;
     memberCount = descriptor.readVarInt(length - 1);
-    ranksOffset = descriptor.readOffset();
-    membersOffset = ranksOffset + countRanks(length) * Short.BYTES;
+    membersOffset = countRanks(length) * Short.BYTES;
     isBitmap = usesBitmap(memberCount, length);
+    int memberBytes = isBitmap ? Math.ceilDiv(length, Long.SIZE) * Long.BYTES : memberCount;
+    data = new VerifiedRange(file, descriptor.readOffset(), membersOffset + memberBytes);
   }
 
   /** Writes the ascending {@code positions[0..count)}, which are less than {@code length}. */
@@ -95,21 +94,21 @@ final class PositionSet {
 
   /** Returns the number of members below {@code index}, complemented if it is not a member. */
   int findIndex(int index) {
-    int ranks = file.getInt(ranksOffset + index / GROUP_LENGTH * Short.BYTES);
+    int ranks = (int) data.getLong(index / GROUP_LENGTH * Short.BYTES);
     int rank = ranks & 0xFFFF;
     if (isBitmap) {
       int lastWord = index / Long.SIZE;
       for (int word = (index & -GROUP_LENGTH) / Long.SIZE; word < lastWord; word++) {
-        rank += Long.bitCount(file.getLong(membersOffset + word * Long.BYTES));
+        rank += Long.bitCount(data.getLong(membersOffset + word * Long.BYTES));
       }
-      long bits = file.getLong(membersOffset + lastWord * Long.BYTES);
+      long bits = data.getLong(membersOffset + lastWord * Long.BYTES);
       rank += Long.bitCount(bits & ~(-1L << index));
       return ((bits >>> index) & 1) != 0 ? rank : ~rank;
     }
     int end = ranks >>> Short.SIZE;
     while (rank < end) {
       int middle = (rank + end) >>> 1;
-      int difference = (file.getInt(membersOffset + middle) & 0xFF) - index % GROUP_LENGTH;
+      int difference = ((int) data.getLong(membersOffset + middle) & 0xFF) - index % GROUP_LENGTH;
       if (difference == 0) {
         return middle;
       } else if (difference < 0) {
@@ -121,12 +120,65 @@ final class PositionSet {
     return ~rank;
   }
 
+  /** Writes {@link #findIndex} of each of {@code indexes[from..to)}, which do not descend. */
+  void findIndexes(int[] indexes, int from, int to, int[] output) {
+    if (from == to) {
+      return;
+    }
+    int origin = loadGroups(indexes[from], indexes[to - 1] + 1);
+    byte[] bytes = data.getBytes();
+    for (int i = from; isBitmap && i < to; i++) {
+      output[i - from] = findInBitmap(bytes, origin, indexes[i]);
+    }
+    for (int i = from; !isBitmap && i < to; i++) {
+      output[i - from] = findInList(bytes, origin, indexes[i]);
+    }
+  }
+
+  private int findInBitmap(byte[] bytes, int origin, int index) {
+    int word = index >>> 6;
+    int position = origin + membersOffset + (word & -4) * Long.BYTES;
+    long bits = LittleEndian.getLong(bytes, position + (word & 3) * Long.BYTES);
+    int rank =
+        getGroupRank(bytes, origin, index >>> 8)
+            + (Long.bitCount(LittleEndian.getLong(bytes, position)) & (-(word & 3) >> 31))
+            + (Long.bitCount(LittleEndian.getLong(bytes, position + 8)) & ((1 - (word & 3)) >> 31))
+            + (Long.bitCount(LittleEndian.getLong(bytes, position + 16)) & ((2 - (word & 3)) >> 31))
+            + Long.bitCount(bits & ~(-1L << index));
+    return rank ^ (((int) (bits >>> index) & 1) - 1);
+  }
+
+  private int findInList(byte[] bytes, int origin, int index) {
+    int ranks = (int) LittleEndian.getLong(bytes, origin + (index >>> 8) * Short.BYTES);
+    int end = ranks >>> Short.SIZE;
+    int members = origin + membersOffset;
+    int rank = BitmapKernels.findCeiling(bytes, members + (ranks & 0xFFFF), members + end, (byte) index) - members;
+    int difference = (bytes[members + rank] ^ index) & 0xFF;
+    return rank ^ (((end - 1 - rank) | -difference) >> 31);
+  }
+
+  /** Loads the ranks and the members of the groups of {@code from} to {@code to} (exclusive). */
+  private int loadGroups(int from, int to) {
+    int firstGroup = from / GROUP_LENGTH;
+    int endGroup = Math.ceilDiv(to, GROUP_LENGTH);
+    int origin = data.loadBytes(firstGroup * Short.BYTES, (endGroup + 1) * Short.BYTES);
+    int start = isBitmap ? firstGroup * GROUP_LENGTH / Byte.SIZE : getGroupRank(data.getBytes(), origin, firstGroup);
+    int end = isBitmap ? Math.ceilDiv(to, Long.SIZE) * Long.BYTES : getGroupRank(data.getBytes(), origin, endGroup);
+    return data.loadBytes(membersOffset + start, membersOffset + end);
+  }
+
   /** Returns the number of members below {@code index}, which must be less than the length. */
   int getRank(int index) {
     if (index % GROUP_LENGTH == 0) {
-      return getGroupRank(index / GROUP_LENGTH);
+      int position = index / GROUP_LENGTH * Short.BYTES;
+      int origin = data.loadBytes(position, position + Short.BYTES);
+      return getGroupRank(data.getBytes(), origin, index / GROUP_LENGTH);
     }
-    int found = findIndex(index);
+    int origin = loadGroups(index, index + 1);
+    int found =
+        isBitmap
+            ? findInBitmap(data.getBytes(), origin, index)
+            : findInList(data.getBytes(), origin, index);
     return found < 0 ? ~found : found;
   }
 
@@ -146,7 +198,8 @@ final class PositionSet {
     long[] words = buffers.positionWords;
     int wordCount = Math.ceilDiv(to - from, Long.SIZE);
     if (isBitmap) {
-      BitmapKernels.convertToWords(copyBitmap(from, to), wordCount, words);
+      int position = loadGroups(from, to) + membersOffset + from / Byte.SIZE;
+      BitmapKernels.convertToWords(data.getBytes(), position, wordCount, words);
     } else if (convertedPages == 0 && to - from < SelectedRange.MAX_ROWS) {
       convertListToWords(from & -GROUP_LENGTH, to, words, 0);
       System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
@@ -176,24 +229,18 @@ final class PositionSet {
   private void convertListToWords(int from, int to, long[] words, int firstWord) {
     int firstGroup = from / GROUP_LENGTH;
     int groupCount = (to - 1) / GROUP_LENGTH + 1 - firstGroup;
-    int firstRank = getGroupRank(firstGroup);
-    int listStart = (groupCount + 1) * Short.BYTES;
-    ReadBuffers buffers = ReadBuffers.get();
-    byte[] bytes = buffers.packed;
-    file.copyBytes(ranksOffset + firstGroup * Short.BYTES, listStart, bytes, 0);
-    file.copyBytes(
-        membersOffset + firstRank,
-        getGroupRank(firstGroup + groupCount) - firstRank,
-        bytes,
-        listStart);
-    boolean[] flags = buffers.flags;
+    int origin = loadGroups(from, to);
+    int members = origin + membersOffset;
+    byte[] bytes = data.getBytes();
+    boolean[] flags = ReadBuffers.get().flags;
     int batchGroups = SelectedRange.MAX_ROWS / GROUP_LENGTH;
-    for (int batch = 0, next = listStart; batch < groupCount; batch += batchGroups) {
+    int next = members + getGroupRank(bytes, origin, firstGroup);
+    for (int batch = 0; batch < groupCount; batch += batchGroups) {
       int count = Math.min(batchGroups, groupCount - batch);
       Arrays.fill(flags, 0, count * GROUP_LENGTH, false);
       for (int group = 0; group < count; group++) {
-        int endRank = (char) LittleEndian.getLong(bytes, (batch + group + 1) * Short.BYTES);
-        next = setFlags(bytes, next, listStart + endRank - firstRank, flags, group * GROUP_LENGTH);
+        int endRank = getGroupRank(bytes, origin, firstGroup + batch + group + 1);
+        next = setFlags(bytes, next, members + endRank, flags, group * GROUP_LENGTH);
       }
       BitmapKernels.packFlags(
           flags,
@@ -220,50 +267,42 @@ final class PositionSet {
     return to;
   }
 
-  /** Copies the words that overlap the range, with the bits outside it cleared. */
-  private byte[] copyBitmap(int from, int to) {
-    byte[] bitmap = ReadBuffers.get().packed;
-    int lastWordOffset = ((to - 1) / Long.SIZE - from / Long.SIZE) * Long.BYTES;
-    file.copyBytes(
-        membersOffset + from / Long.SIZE * Long.BYTES, lastWordOffset + Long.BYTES, bitmap, 0);
-    LittleEndian.putLong(bitmap, 0, LittleEndian.getLong(bitmap, 0) & (-1L << from));
-    LittleEndian.putLong(
-        bitmap, lastWordOffset, LittleEndian.getLong(bitmap, lastWordOffset) & (-1L >>> -to));
-    return bitmap;
-  }
-
   private int readBitmapPositions(int from, int to, int[] output) {
-    byte[] bitmap = copyBitmap(from, to);
+    int members = loadGroups(from, to) + membersOffset;
+    byte[] bytes = data.getBytes();
     int count = 0;
-    for (int start = from & -Long.SIZE, offset = 0;
-        start < to;
-        start += Long.SIZE, offset += Long.BYTES) {
-      for (long bits = LittleEndian.getLong(bitmap, offset); bits != 0; bits &= bits - 1) {
-        output[count++] = start - from + Long.numberOfTrailingZeros(bits);
-      }
+    for (int start = from & -Long.SIZE; start < to; start += Long.SIZE) {
+      long bits = LittleEndian.getLong(bytes, members + start / Byte.SIZE);
+      bits &= start < from ? -1L << from : -1L;
+      bits &= start + Long.SIZE > to ? -1L >>> -to : -1L;
+      count = BitmapKernels.appendSetBits(bits, start - from, output, count);
     }
     return count;
   }
 
   private int readListedPositions(int from, int to, int[] output) {
-    int lastGroup = (to - 1) / GROUP_LENGTH;
     int firstRank = getRank(from);
-    byte[] lowBytes = ReadBuffers.get().packed;
-    file.copyBytes(membersOffset + firstRank, getGroupRank(lastGroup + 1) - firstRank, lowBytes, 0);
+    int origin = loadGroups(from, to);
+    byte[] bytes = data.getBytes();
     int count = 0;
-    for (int group = from / GROUP_LENGTH; group <= lastGroup; group++) {
-      for (int end = getGroupRank(group + 1) - firstRank; count < end; count++) {
-        int position = group * GROUP_LENGTH + (lowBytes[count] & 0xFF);
-        if (position >= to) {
-          return count;
-        }
-        output[count] = position - from;
-      }
+    for (int group = from / GROUP_LENGTH; group * GROUP_LENGTH < to; group++) {
+      int end = getGroupRank(bytes, origin, group + 1) - firstRank;
+      BitmapKernels.widenBytes(
+          bytes,
+          origin + membersOffset + firstRank + count,
+          end - count,
+          group * GROUP_LENGTH - from,
+          output,
+          count);
+      count = end;
+    }
+    while (count > 0 && output[count - 1] >= to - from) {
+      count--;
     }
     return count;
   }
 
-  private int getGroupRank(int group) {
-    return file.getInt(ranksOffset + group * Short.BYTES) & 0xFFFF;
+  private static int getGroupRank(byte[] bytes, int origin, int group) {
+    return (char) LittleEndian.getLong(bytes, origin + group * Short.BYTES);
   }
 }

@@ -59,7 +59,7 @@ record RowCodes(
         0,
         ColumnChunk.getAllPages(rowCount),
         null,
-        new PackedSequence(file, 0, 0, 0));
+        new PackedSequence(file, 0, rowCount, 0, 0));
   }
 
   boolean isNull(long code) {

@@ -22,6 +22,22 @@ final class RunLengthSequence extends LongSequence {
   }
 
   @Override
+  void lookUpLongs(int[] indexes, int from, int to, long addend, long[] output, int offset) {
+    int[] runs = ReadBuffers.get().levels[depth].positions;
+    changes.findIndexes(indexes, from, to, runs);
+    for (int i = 0; i < to - from; i++) {
+      // A member starts the run after its rank.
+      runs[i] = (runs[i] ^ (runs[i] >> 31)) + (~runs[i] >>> 31);
+    }
+    runValues.lookUpLongs(runs, 0, to - from, addend, output, offset);
+  }
+
+  @Override
+  int getLookupCost() {
+    return 32;
+  }
+
+  @Override
   void readLongs(int from, int to, long addend, long[] output, int offset) {
     ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
     for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {

@@ -35,11 +35,7 @@ record SelectedRange(long[] words, int firstWord, int from, int to, int count) {
   /** Returns the selected indexes in a temporary array. */
   int[] listIndexes() {
     int[] indexes = ReadBuffers.get().ints;
-    for (int word = 0, listedCount = 0; listedCount < count; word++) {
-      for (long bits = words[firstWord + word]; bits != 0; bits &= bits - 1) {
-        indexes[listedCount++] = from + word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-      }
-    }
+    BitmapKernels.appendSparseBits(words, firstWord, getWordCount(), from, indexes, 0);
     return indexes;
   }
 }

@@ -18,6 +18,10 @@ public final class Species {
   static final VectorSpecies<Integer> HALF_INTS =
       VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(int.class);
 
+  /** At least as many bytes as {@link #INTS} has lanes. */
+  static final VectorSpecies<Byte> QUARTER_BYTES =
+      VectorShape.forBitSize(Math.max(64, SHAPE.vectorBitSize() / 4)).withLanes(byte.class);
+
   public static final int BYTE_LANES = BYTES.length();
   public static final int SHORT_LANES = SHORTS.length();
   public static final int INT_LANES = INTS.length();

@@ -31,7 +31,7 @@ import jdk.incubator.vector.VectorMask;
  * boundary, so its permutation and shifts are the same throughout a loop. No vector is passed to
  * another method, because it would be boxed whenever that method is not inlined.
  *
- * <p>The packed input starts at index 0, or at {@code packedOffset}, and is followed by {@link
+ * <p>The packed input starts at {@code packedOffset}, and is followed by {@link
  * #PADDING_BYTES} of any content.
  */
 public final class UnpackKernels {
@@ -139,6 +139,7 @@ public final class UnpackKernels {
    */
   public static void selectInts(
       byte[] packed,
+      int packedOffset,
       int width,
       long[] bitmap,
       int firstWord,
@@ -150,7 +151,7 @@ public final class UnpackKernels {
         ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
     int stride = INT_LANES / Byte.SIZE * width;
-    int position = 0;
+    int position = packedOffset;
     int next = outputOffset;
     for (int word = 0; word < wordCount; word++) {
       long bits = bitmap[firstWord + word];
@@ -211,19 +212,19 @@ public final class UnpackKernels {
    * unsigned bounds {@code low} and {@code high}, which must fit the positive {@code width}.
    */
   public static void markRange(
-      byte[] packed, int width, long low, long high, long[] bitmap, int firstWord, int wordCount) {
+      byte[] packed, int packedOffset, int width, long low, long high, long[] bitmap, int firstWord, int wordCount) {
     // A value matches if value - low <= high - low, unsigned. Adding the sign bit makes that
     // signed.
     long bias = (low << -width) + Long.MIN_VALUE;
     long limit = ((high - low + 1) << -width) - 1 + Long.MIN_VALUE;
     if (width == 1) {
       for (int word = 0; word < wordCount; word++) {
-        long ones = LittleEndian.getLong(packed, word * Long.BYTES);
+        long ones = LittleEndian.getLong(packed, packedOffset + word * Long.BYTES);
         bitmap[firstWord + word] |= (ones & -high) | (~ones & (low - 1));
       }
     } else if (width <= 10 || width == 12 || width == Short.SIZE) {
       markShortRange(
-          packed,
+          packed, packedOffset,
           width,
           (short) (bias >>> 48),
           (short) (limit >>> 48),
@@ -232,14 +233,14 @@ public final class UnpackKernels {
           wordCount);
     } else if (width <= MAX_INT_WIDTH || width == 28 || width == Integer.SIZE) {
       markIntRange(
-          packed, width, (int) (bias >>> 32), (int) (limit >>> 32), bitmap, firstWord, wordCount);
+          packed, packedOffset, width, (int) (bias >>> 32), (int) (limit >>> 32), bitmap, firstWord, wordCount);
     } else {
-      markLongRange(packed, width, bias, limit, bitmap, firstWord, wordCount);
+      markLongRange(packed, packedOffset, width, bias, limit, bitmap, firstWord, wordCount);
     }
   }
 
   private static void markShortRange(
-      byte[] packed,
+      byte[] packed, int packedOffset,
       int width,
       short bias,
       short limit,
@@ -250,11 +251,13 @@ public final class UnpackKernels {
         ByteVector.fromArray(BYTES, SHORT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     ShortVector multipliers =
         ShortVector.fromArray(SHORTS, SHORT_MULTIPLIERS, getTableRow(width, 0) * SHORT_LANES);
+    int stride = SHORT_LANES / Byte.SIZE * width;
+    int position = packedOffset;
     for (int word = 0; word < wordCount; word++) {
       long outside = 0;
-      for (int lane = 0; lane < Long.SIZE; lane += SHORT_LANES) {
+      for (int lane = 0; lane < Long.SIZE; lane += SHORT_LANES, position += stride) {
         ByteVector bytes =
-            ByteVector.fromArray(BYTES, packed, ((word * Long.SIZE + lane) >>> 3) * width);
+            ByteVector.fromArray(BYTES, packed, position);
         outside |=
             permutation
                     .selectFrom(bytes)
@@ -270,11 +273,11 @@ public final class UnpackKernels {
   }
 
   private static void markIntRange(
-      byte[] packed, int width, int bias, int limit, long[] bitmap, int firstWord, int wordCount) {
+      byte[] packed, int packedOffset, int width, int bias, int limit, long[] bitmap, int firstWord, int wordCount) {
     ByteVector permutation =
         ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
-    int bit = 0;
+    int bit = packedOffset * Byte.SIZE;
     for (int word = 0; word < wordCount; word++) {
       long outside = 0;
       for (int lane = 0; lane < Long.SIZE; lane += INT_LANES, bit += INT_LANES * width) {
@@ -298,7 +301,7 @@ public final class UnpackKernels {
   }
 
   private static void markLongRange(
-      byte[] packed,
+      byte[] packed, int packedOffset,
       int width,
       long bias,
       long limit,
@@ -309,7 +312,7 @@ public final class UnpackKernels {
         ByteVector.fromArray(BYTES, LONG_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     LongVector shifts =
         LongVector.fromArray(LONGS, LONG_SHIFTS, getTableRow(width, 0) * LONG_LANES);
-    int bit = 0;
+    int bit = packedOffset * Byte.SIZE;
     for (int word = 0; word < wordCount; word++) {
       long outside = 0;
       for (int lane = 0; lane < Long.SIZE; lane += LONG_LANES, bit += LONG_LANES * width) {

@@ -44,7 +44,7 @@ import java.util.function.Supplier;
  */
 public final class ChecksummedFile implements AutoCloseable {
   static final int BLOCK_SHIFT = 12;
-  static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
+  public static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
   static final int TRAILER_BYTES = 12;
   private static final int MAX_BLOCKS_PER_READ = 32;
 
