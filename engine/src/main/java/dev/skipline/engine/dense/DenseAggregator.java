@@ -177,7 +177,9 @@ public final class DenseAggregator {
         values[input] = batch;
       }
     }
-    if (countingSum == null) {
+    if (inputs.length == 0) {
+      rows.markCodes(rowCounts);
+    } else if (countingSum == null) {
       rows.addRowCounts(rowCounts);
     }
     for (int input = 0; input < inputs.length; input++) {

@@ -14,10 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Compensated sums of finite doubles. Narrow decimals are summed as integers, and exactly: each is
- * a key and a {@link DecimalResiduals residual}.
- */
+/** Compensated sums of finite doubles. */
 final class DoubleSumSlots extends SlotAccumulator implements RowCounter {
   /** No sum of {@link DenseAggregator#MAX_ROW_COUNT} values of this magnitude overflows. */
   private static final double MAX_MAGNITUDE = Double.MAX_VALUE / 2 / DenseAggregator.MAX_ROW_COUNT;
@@ -26,19 +23,11 @@ final class DoubleSumSlots extends SlotAccumulator implements RowCounter {
   private double[] errors = {};
   private double[] buffer = {};
 
-  /** The rows that are not in {@link #keySums}, if {@link #countsRows}. */
+  /** The rows that {@link #decimals} does not hold, if {@link #countsRows}. */
   private long[] rowCounts = {};
 
   private boolean countsRows;
-  private final LongSumSlots keySums = new LongSumSlots();
-  private final LongSumSlots residualSums = new LongSumSlots();
-  private int[] residualOffsets = {};
-
-  /** The form of the residuals in {@link #residualSums}; null if the integer sums are unused. */
-  private @Nullable DecimalResiduals heldResiduals;
-
-  private @Nullable KeyRange lastRange;
-  private @Nullable DecimalResiduals lastResiduals;
+  private final DecimalSums decimals = new DecimalSums(this::addTotal);
 
   /** Makes {@link #countRows} valid from the next reset on, and returns this object. */
   RowCounter startCounting() {
@@ -49,7 +38,7 @@ final class DoubleSumSlots extends SlotAccumulator implements RowCounter {
   @Override
   public long countRows(int firstSlot, int slotCount) {
     return OccupiedCodes.sumRange(rowCounts, firstSlot, slotCount)
-        + (heldResiduals == null ? 0 : keySums.countRows(firstSlot, slotCount));
+        + decimals.countRows(firstSlot, slotCount);
   }
 
   @Override
@@ -63,7 +52,6 @@ final class DoubleSumSlots extends SlotAccumulator implements RowCounter {
     Arrays.fill(sums, 0, count, -0.0);
     Arrays.fill(errors, 0, count, 0);
     rowCounts = countsRows ? fillSlots(rowCounts, count, 0) : rowCounts;
-    heldResiduals = null;
   }
 
   @Override
@@ -94,55 +82,25 @@ final class DoubleSumSlots extends SlotAccumulator implements RowCounter {
 
   @Override
   boolean acceptsOffsets(KeyRange range, SlotRows rows) {
-    if (!range.equals(lastRange)) {
-      lastRange = range;
-      lastResiduals = DecimalResiduals.of(range, LongSumSlots.NARROW_BITS);
-    }
-    // Another form visits all slots, which few rows do not repay.
-    return lastResiduals != null
-        && keySums.acceptsOffsets(range, rows)
-        && (lastResiduals.hasSameUnit(heldResiduals)
-            || getSlotCount() <= (heldResiduals == null ? 16 : 1) * rows.getRowCount());
+    return decimals.prepareBlock(range, rows);
   }
 
   @Override
   void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
-    DecimalResiduals residuals = requireNonNull(lastResiduals);
-    if (!residuals.hasSameUnit(heldResiduals)) {
-      mergeIntegerSums();
-      keySums.resetSlots(getSlotCount());
-      residualSums.resetSlots(getSlotCount());
-      heldResiduals = residuals;
-    }
-    keySums.addOffsets(rows, offsets, range);
-    if (residuals.maxMagnitude() > 0) {
-      residualOffsets = IntArrays.grow(residualOffsets, rows.getRowCount(), 0);
-      residuals.computeOffsets(offsets, rows.getRowCount(), range, residualOffsets);
-      residualSums.addOffsets(rows, residualOffsets, residuals.getRange());
-    }
+    decimals.addOffsets(rows, offsets);
   }
 
-  private void mergeIntegerSums() {
-    DecimalResiduals residuals = heldResiduals;
-    for (int slot = 0; residuals != null && slot < getSlotCount(); slot++) {
-      long rowCount = keySums.countRows(slot, 1);
-      if (rowCount > 0) {
-        double sum = residuals.divideKeys(keySums.getSum(slot));
-        errors[slot] +=
-            residuals.computeError(keySums.getSum(slot), residualSums.getSum(slot))
-                + DenseKernels.computeRoundingError(sums[slot], sum);
-        sums[slot] += sum;
-        if (countsRows) {
-          rowCounts[slot] += rowCount;
-        }
-      }
+  private void addTotal(int slot, long rowCount, double sum, double error) {
+    errors[slot] += error + DenseKernels.computeRoundingError(sums[slot], sum);
+    sums[slot] += sum;
+    if (countsRows) {
+      rowCounts[slot] += rowCount;
     }
-    heldResiduals = null;
   }
 
   @Override
   List<Vector> buildStates(OccupiedCodes occupied) {
-    mergeIntegerSums();
+    decimals.flushWords();
     int count = occupied.getCount();
     double[] totalSums = new double[count];
     Arrays.fill(totalSums, -0.0);

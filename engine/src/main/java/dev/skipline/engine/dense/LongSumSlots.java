@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * their count above a sum of 22-bit values; the higher bits of wider values are summed separately.
  */
 final class LongSumSlots extends SlotAccumulator implements RowCounter {
-  static final int COUNT_SHIFT = 43;
-  static final int NARROW_BITS = 22;
+  private static final int COUNT_SHIFT = 43;
+  private static final int NARROW_BITS = 22;
 
   /** No sum of {@link DenseAggregator#MAX_ROW_COUNT} values of this many bits overflows. */
   private static final int MAX_TOTALED_BITS = COUNT_SHIFT - 1;
@@ -32,11 +32,7 @@ final class LongSumSlots extends SlotAccumulator implements RowCounter {
 
   @Override
   public long countRows(int firstSlot, int slotCount) {
-    return unpackCount(OccupiedCodes.sumRange(packedSums, firstSlot, slotCount));
-  }
-
-  /** Returns the count of a sum of packed states. */
-  static long unpackCount(long packed) {
+    long packed = OccupiedCodes.sumRange(packedSums, firstSlot, slotCount);
     return (packed + (1L << (COUNT_SHIFT - 1))) >>> COUNT_SHIFT;
   }
 
@@ -64,13 +60,13 @@ final class LongSumSlots extends SlotAccumulator implements RowCounter {
 
   @Override
   boolean acceptsOffsets(KeyRange range, SlotRows rows) {
-    long limit = 1L << (rows.prefersMaskedPasses(range.maxOffset()) ? MAX_TOTALED_BITS : NARROW_BITS);
+    long limit = 1L << (prefersMaskedPasses(range, rows) ? MAX_TOTALED_BITS : NARROW_BITS);
     return range.first() >= -limit && range.getLastKey() < limit;
   }
 
   @Override
   void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
-    if (!rows.prefersMaskedPasses(range.maxOffset())) {
+    if (!prefersMaskedPasses(range, rows)) {
       OffsetKernels.addOffsets(
           requireNonNull(rows.getSlots()),
           offsets,
@@ -91,10 +87,8 @@ final class LongSumSlots extends SlotAccumulator implements RowCounter {
     }
   }
 
-  /** Returns the sum of one slot, which must fit a long. */
-  long getSum(int slot) {
-    long narrowSum = (packedSums[slot] << (64 - COUNT_SHIFT)) >> (64 - COUNT_SHIFT);
-    return hasHighSums ? narrowSum + (highSums[slot] << NARROW_BITS) : narrowSum;
+  private static boolean prefersMaskedPasses(KeyRange range, SlotRows rows) {
+    return SlotRows.prefersMaskedPasses(rows.countMaskedPasses(range.maxOffset()));
   }
 
   @Override

@@ -43,16 +43,16 @@ final class OffsetKernels {
   }
 
   /**
-   * Counts the rows of each code below {@code codeCount}, and sums the {@link #FIELD_BITS} from bit
-   * {@code shift} of their offsets. The outputs have a multiple of {@link #PASS_CODE_COUNT}
-   * elements, and {@code sums} is added to.
+   * Counts the rows of each code below {@code codeCount}, and adds the sum of their {@code fields},
+   * shifted left by {@code shift}, to {@code sums}.
    *
+   * @param fields of at most {@link #FIELD_BITS}
    * @param lanes temporary storage for {@link #PASS_CODE_COUNT} vectors
    */
   static void sumByCode(
       int[] codes,
       int codeCount,
-      int[] offsets,
+      int[] fields,
       int count,
       int shift,
       int[] lanes,
@@ -64,7 +64,7 @@ final class OffsetKernels {
       int to = Math.min(vectorEnd, from + STRIP_ROWS);
       for (int code = 0, remaining = to - from; code < codeCount && remaining > 0; code++) {
         if (code % PASS_CODE_COUNT == 0) {
-          sumFourCodes(codes, code, offsets, from, to, shift, lanes);
+          sumFourCodes(codes, code, fields, from, to, lanes);
         }
         IntVector vector = IntVector.fromArray(INTS, lanes, code % PASS_CODE_COUNT * INT_LANES);
         int rowCount =
@@ -76,12 +76,12 @@ final class OffsetKernels {
     }
     for (int i = vectorEnd; i < count; i++) {
       rowCounts[codes[i]]++;
-      sums[codes[i]] += (long) ((offsets[i] >>> shift) & ((1 << FIELD_BITS) - 1)) << shift;
+      sums[codes[i]] += (long) fields[i] << shift;
     }
   }
 
   private static void sumFourCodes(
-      int[] codes, int firstCode, int[] offsets, int from, int to, int shift, int[] lanes) {
+      int[] codes, int firstCode, int[] values, int from, int to, int[] lanes) {
     IntVector first = IntVector.zero(INTS);
     IntVector second = IntVector.zero(INTS);
     IntVector third = IntVector.zero(INTS);
@@ -89,10 +89,7 @@ final class OffsetKernels {
     for (int i = from; i < to; i += INT_LANES) {
       IntVector rowCodes = IntVector.fromArray(INTS, codes, i);
       IntVector fields =
-          IntVector.fromArray(INTS, offsets, i)
-              .lanewise(VectorOperators.LSHR, shift)
-              .and((1 << FIELD_BITS) - 1)
-              .or(1 << COUNT_SHIFT);
+          IntVector.fromArray(INTS, values, i).or(1 << COUNT_SHIFT);
       first = first.add(fields, rowCodes.eq(firstCode));
       second = second.add(fields, rowCodes.eq(firstCode + 1));
       third = third.add(fields, rowCodes.eq(firstCode + 2));
@@ -102,6 +99,33 @@ final class OffsetKernels {
     second.intoArray(lanes, INT_LANES);
     third.intoArray(lanes, 2 * INT_LANES);
     fourth.intoArray(lanes, 3 * INT_LANES);
+  }
+
+  /** Writes the {@link #FIELD_BITS} from bit {@code shift} of each offset. */
+  static void extractFields(int[] offsets, int count, int shift, int[] fields) {
+    for (int i = 0; i < count; i++) {
+      fields[i] = (offsets[i] >>> shift) & ((1 << FIELD_BITS) - 1);
+    }
+  }
+
+  /** Returns a bit for each of the 32 codes from {@code firstCode}, set if a row has the code. */
+  static int findOccurringCodes(int[] codes, int count, int firstCode) {
+    IntVector ones = IntVector.broadcast(INTS, 1);
+    IntVector lanes = IntVector.zero(INTS);
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector rowCodes = IntVector.fromArray(INTS, codes, i);
+      lanes =
+          lanes.lanewise(
+              VectorOperators.OR,
+              ones.lanewise(VectorOperators.LSHL, rowCodes),
+              rowCodes.and(-Integer.SIZE).eq(firstCode));
+    }
+    int bits = lanes.reduceLanes(VectorOperators.OR);
+    for (; i < count; i++) {
+      bits |= (codes[i] & -Integer.SIZE) == firstCode ? 1 << codes[i] : 0;
+    }
+    return bits;
   }
 
   /** Returns the greatest {@code offset ^ inversion}. */

@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
 import java.util.Arrays;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 
@@ -9,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The codes of one block of rows, and what the accumulators derive from them, computed once. */
 final class SlotRows {
-  /** Up to this many masked SIMD passes are faster than one scalar pass. */
-  private static final int MAX_MASKED_PASSES = INT_LANES / 4 + 1;
+  /** Up to this many masked SIMD passes are faster than a scalar pass that adds values. */
+  private static final int MAX_MASKED_PASSES = HAS_COMPRESS ? 8 : INT_LANES / 4 + 1;
+
+  /** The same for a scalar pass that only counts. */
+  private static final int MAX_COUNTING_PASSES = INT_LANES / 4 + 1;
 
   static final int MAX_MASKED_CODES = MAX_MASKED_PASSES * OffsetKernels.PASS_CODE_COUNT;
 
@@ -19,6 +23,7 @@ final class SlotRows {
   private final long[] sums = new long[MAX_MASKED_CODES];
   private int @Nullable [] codes;
   private int[] slots = {};
+  private int[] fields = {};
   private int rowCount;
   private int codeCount;
   private int replicaCount;
@@ -46,19 +51,18 @@ final class SlotRows {
     return code * replicaCount;
   }
 
-  /** Whether {@link #sumByCode} is faster than a scalar pass, for offsets up to {@code maxOffset}. */
-  boolean prefersMaskedPasses(int maxOffset) {
-    int passCount = Math.ceilDiv(codeCount, OffsetKernels.PASS_CODE_COUNT);
-    return (maxOffset >>> OffsetKernels.FIELD_BITS == 0 ? 1 : 2) * passCount <= MAX_MASKED_PASSES;
+  int getReplicaCount() {
+    return replicaCount;
   }
 
-  /** Computes {@link #getCodeRowCount} alone. Requires {@link #prefersMaskedPasses}. */
-  private void countByCode() {
-    if (codes == null) {
-      rowCounts[0] = rowCount;
-    } else {
-      OffsetKernels.sumByCode(codes, codeCount, codes, rowCount, 0, lanes, rowCounts, sums);
-    }
+  /** Returns the passes of {@link #sumByCode} for offsets up to {@code maxOffset}. */
+  int countMaskedPasses(int maxOffset) {
+    int fieldCount = maxOffset >>> OffsetKernels.FIELD_BITS == 0 ? 1 : 2;
+    return codes == null ? 0 : fieldCount * Math.ceilDiv(codeCount, OffsetKernels.PASS_CODE_COUNT);
+  }
+
+  static boolean prefersMaskedPasses(int passCount) {
+    return passCount <= MAX_MASKED_PASSES;
   }
 
   /** Computes {@link #getCodeRowCount} and {@link #getCodeSum}. */
@@ -69,10 +73,14 @@ final class SlotRows {
       return;
     }
     Arrays.fill(sums, 0);
-    OffsetKernels.sumByCode(codes, codeCount, offsets, rowCount, 0, lanes, rowCounts, sums);
-    if (maxOffset >>> OffsetKernels.FIELD_BITS != 0) {
-      OffsetKernels.sumByCode(
-          codes, codeCount, offsets, rowCount, OffsetKernels.FIELD_BITS, lanes, rowCounts, sums);
+    if (maxOffset >>> OffsetKernels.FIELD_BITS == 0) {
+      OffsetKernels.sumByCode(codes, codeCount, offsets, rowCount, 0, lanes, rowCounts, sums);
+      return;
+    }
+    fields = IntArrays.grow(fields, rowCount, 0);
+    for (int shift = 0; shift < Integer.SIZE; shift += OffsetKernels.FIELD_BITS) {
+      OffsetKernels.extractFields(offsets, rowCount, shift, fields);
+      OffsetKernels.sumByCode(codes, codeCount, fields, rowCount, shift, lanes, rowCounts, sums);
     }
   }
 
@@ -86,13 +94,27 @@ final class SlotRows {
 
   /** Adds 1 for each row to the state of one of its code's slots. */
   void addRowCounts(long[] states) {
-    if (!prefersMaskedPasses(0)) {
+    if (codes == null || countMaskedPasses(0) > MAX_COUNTING_PASSES) {
       DenseKernels.addConstant(getSlots(), rowCount, 1, states);
       return;
     }
-    countByCode();
+    sumByCode(codes, codeCount);
     for (int code = 0; code < codeCount; code++) {
       states[getFirstSlot(code)] += rowCounts[code];
+    }
+  }
+
+  /** Like {@link #addRowCounts}, but adds any positive number for a code that has rows. */
+  void markCodes(long[] states) {
+    if (codes == null || codeCount > MAX_MASKED_PASSES * Integer.SIZE) {
+      addRowCounts(states);
+      return;
+    }
+    for (int first = 0; first < codeCount; first += Integer.SIZE) {
+      int bits = OffsetKernels.findOccurringCodes(codes, rowCount, first);
+      for (; bits != 0; bits &= bits - 1) {
+        states[getFirstSlot(first + Integer.numberOfTrailingZeros(bits))]++;
+      }
     }
   }
 
@@ -101,13 +123,13 @@ final class SlotRows {
     if (codes == null || replicaCount == 1) {
       return codes;
     }
+    // Only masked passes read the codes again.
+    boolean keepsCodes = codeCount <= MAX_MASKED_CODES;
     if (!hasSlots) {
-      // Only masked passes read the codes again.
-      slots = prefersMaskedPasses(0) ? IntArrays.grow(slots, rowCount, 0) : slots;
-      DenseKernels.spreadOverReplicas(
-          codes, rowCount, replicaCount, prefersMaskedPasses(0) ? slots : codes);
+      slots = keepsCodes ? IntArrays.grow(slots, rowCount, 0) : slots;
+      DenseKernels.spreadOverReplicas(codes, rowCount, replicaCount, keepsCodes ? slots : codes);
       hasSlots = true;
     }
-    return prefersMaskedPasses(0) ? slots : codes;
+    return keepsCodes ? slots : codes;
   }
 }

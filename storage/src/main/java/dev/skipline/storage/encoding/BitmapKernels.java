@@ -144,22 +144,6 @@ public final class BitmapKernels {
   }
 
   /**
-   * Returns the position of the first of the ascending unsigned {@code bytes[from..to)} that is not
-   * below {@code bound}, or {@code to}. A vector of any content must follow them.
-   */
-  static int findCeiling(byte[] bytes, int from, int to, byte bound) {
-    int position = from;
-    int lowerCount;
-    do {
-      long lower =
-          ByteVector.fromArray(BYTES, bytes, position).compare(VectorOperators.ULT, bound).toLong();
-      lowerCount = Long.numberOfTrailingZeros(~lower);
-      position += lowerCount;
-    } while (lowerCount == BYTE_LANES && position < to);
-    return Math.min(position, to);
-  }
-
-  /**
    * Writes {@code addend} plus each of {@code count} unsigned bytes to {@code output[offset..]}.
    * It reads and writes whole vectors, at least one.
    */

@@ -1,5 +1,9 @@
 package dev.skipline.storage.encoding;
 
+import static dev.skipline.storage.encoding.DoubleFormat.ROUNDING_BIAS_BITS;
+import static dev.skipline.storage.encoding.DoubleFormat.ROUNDING_BIAS;
+import static dev.skipline.storage.encoding.Species.LONGS;
+import jdk.incubator.vector.LongVector;
 import static dev.skipline.storage.encoding.Species.DOUBLES;
 import static dev.skipline.storage.encoding.Species.HALF_INTS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
@@ -11,34 +15,40 @@ import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rounding errors of doubles in a decimal format, as small integers. Each value is exactly
- * {@code (key + residual * unit) / 10^scale}, so two integer sums give the exact sum of the values.
+ * The rounding errors of a chunk's doubles in a decimal format, as small integers. Each value is
+ * exactly {@code (key + residual * unit) / 10^scale}, so two integer sums give the exact sum of the
+ * values. The <i>offset</i> of a residual is the residual plus {@code maxMagnitude}.
  *
  * @param unit a power of two
- * @param maxMagnitude bounds the residuals
  */
-public record DecimalResiduals(DoubleFormat format, double unit, int maxMagnitude) {
+public record DecimalResiduals(KeyRange range, DoubleFormat format, double unit, int maxMagnitude) {
   /** The sum of 2^20 keys of this magnitude is exact in a double. */
   private static final long MAX_KEY = 1L << 32;
 
-  /** Returns null unless {@code range} has decimals whose residuals are below 2^{@code bitCount}. */
-  public static @Nullable DecimalResiduals of(KeyRange range, int bitCount) {
+  private static final int MAX_MAGNITUDE = 1 << 29;
+
+  /** Returns null unless {@code range} has decimals whose keys and residuals are small. */
+  public static @Nullable DecimalResiduals of(KeyRange range) {
     long first = range.first();
     long last = range.getLastKey();
     if (!Species.HAS_FMA || !range.hasDecimals() || first < -MAX_KEY || last > MAX_KEY) {
       return null;
     }
     DoubleFormat format = requireNonNull(range.format());
-    if (format.scale() == 0 && !format.isFloat()) {
-      return new DecimalResiduals(format, 1, 0);
+    long greatestMagnitude = Math.max(1, Math.max(-first, last));
+    // A key that the divisor's odd factor divides gives a binary fraction, which may be exact.
+    long oddFactor = (long) format.getDivisor() >> format.scale();
+    if (first % oddFactor == 0
+        && range.step() % oddFactor == 0
+        && (!format.isFloat() || greatestMagnitude / oddFactor <= 1 << Float.PRECISION)) {
+      return new DecimalResiduals(range, format, 1, 0);
     }
     // A value is a multiple of its last place, and 10^scale is a multiple of 2^scale.
     long leastMagnitude = Math.max(1, Math.max(first, -last));
     double unit = Math.min(1, Math.scalb(findLastPlace(format, leastMagnitude), format.scale()));
-    double maxError = findLastPlace(format, Math.max(1, Math.max(-first, last))) / 2;
-    double maxMagnitude = Math.floor(maxError * format.getDivisor() / unit);
-    return maxMagnitude < 1 << bitCount
-        ? new DecimalResiduals(format, unit, (int) maxMagnitude)
+    double maxMagnitude = findLastPlace(format, greatestMagnitude) / 2 * format.getDivisor() / unit;
+    return maxMagnitude < MAX_MAGNITUDE
+        ? new DecimalResiduals(range, format, unit, (int) maxMagnitude)
         : null;
   }
 
@@ -47,59 +57,84 @@ public record DecimalResiduals(DoubleFormat format, double unit, int maxMagnitud
     return format.isFloat() ? Math.ulp((float) value) : Math.ulp(value);
   }
 
-  /** Whether the keys and residuals of both can be added. */
-  public boolean hasSameUnit(@Nullable DecimalResiduals other) {
-    return other != null && format.scale() == other.format.scale() && unit == other.unit;
+  public int getMaxOffset() {
+    return 2 * maxMagnitude;
   }
 
-  /** Returns the range of the offsets that {@link #computeOffsets} writes. */
-  public KeyRange getRange() {
-    return new KeyRange(-maxMagnitude, 1, 2 * maxMagnitude, null);
+  /** Writes the offset of the residual of each of {@code offsets[0..count)} in the range. */
+  public void computeOffsets(int[] offsets, int count, int[] output) {
+    int i = computeVectors(offsets, count, 0, output, null);
+    for (; i < count; i++) {
+      output[i] = computeOffset(offsets[i]);
+    }
   }
 
-  /** Writes the offset of the residual of each of {@code offsets[0..count)} in {@code range}. */
-  public void computeOffsets(int[] offsets, int count, KeyRange range, int[] output) {
+  /** Like {@link #computeOffsets}, and adds {@code offsets[i] << shift} to each result. */
+  public void packWords(int[] offsets, int count, int shift, long[] words) {
+    if (maxMagnitude == 0) {
+      for (int i = 0; i < count; i++) {
+        words[i] = (long) offsets[i] << shift;
+      }
+      return;
+    }
+    int i = computeVectors(offsets, count, shift, null, words);
+    for (; i < count; i++) {
+      words[i] = ((long) offsets[i] << shift) + computeOffset(offsets[i]);
+    }
+  }
+
+  private int computeOffset(int offset) {
+    long key = range.getKey(offset);
+    return (int) (Math.fma(format.decodeKey(key), format.getDivisor(), (double) -key) / unit)
+        + maxMagnitude;
+  }
+
+  /** Writes whole vectors to the output that is not null, and returns the number of elements. */
+  private int computeVectors(
+      int[] offsets, int count, int shift, int @Nullable [] output, long @Nullable [] words) {
     double divisor = format.getDivisor();
     long droppedBits = format.getDroppedBits();
     DoubleVector steps = DoubleVector.broadcast(DOUBLES, (double) range.step());
     DoubleVector firsts = DoubleVector.broadcast(DOUBLES, (double) range.first());
     DoubleVector negatedDivisors = DoubleVector.broadcast(DOUBLES, -divisor);
     DoubleVector scales = DoubleVector.broadcast(DOUBLES, -1 / unit);
-    DoubleVector biases = DoubleVector.broadcast(DOUBLES, DoubleFormat.ROUNDING_BIAS + maxMagnitude);
+    DoubleVector biases = DoubleVector.broadcast(DOUBLES, ROUNDING_BIAS + maxMagnitude);
     int i = 0;
     for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      IntVector narrow = IntVector.fromArray(HALF_INTS, offsets, i);
       DoubleVector keys =
-          ((DoubleVector)
-                  IntVector.fromArray(HALF_INTS, offsets, i)
-                      .convertShape(VectorOperators.I2D, DOUBLES, 0))
-              .fma(steps, firsts);
+          ((DoubleVector) narrow.convertShape(VectorOperators.I2D, DOUBLES, 0)).fma(steps, firsts);
       DoubleVector values = DoubleFormat.divideKeys(keys, divisor);
       if (droppedBits != 0) {
         values = DoubleFormat.roundQuotients(values, droppedBits);
       }
-      ((IntVector)
-              values
-                  .fma(negatedDivisors, keys)
-                  .fma(scales, biases)
-                  .reinterpretAsLongs()
-                  .convertShape(VectorOperators.L2I, HALF_INTS, 0))
-          .intoArray(output, i);
+      LongVector biased = values.fma(negatedDivisors, keys).fma(scales, biases).reinterpretAsLongs();
+      if (output != null) {
+        ((IntVector) biased.convertShape(VectorOperators.L2I, HALF_INTS, 0)).intoArray(output, i);
+      } else if (words != null) {
+        ((LongVector) narrow.convertShape(VectorOperators.I2L, LONGS, 0))
+            .lanewise(VectorOperators.LSHL, shift)
+            .add(biased.sub(ROUNDING_BIAS_BITS))
+            .intoArray(words, i);
+      }
     }
-    for (; i < count; i++) {
-      long key = range.getKey(offsets[i]);
-      output[i] = (int) (Math.fma(format.decodeKey(key), divisor, (double) -key) / unit) + maxMagnitude;
-    }
+    return i;
   }
 
-  /** Returns an approximation of the sum of the values whose keys total {@code keySum}. */
-  public double divideKeys(long keySum) {
-    return (double) keySum / format.getDivisor();
+  /** Returns about the sum of {@code rowCount} values whose offsets total {@code offsetSum}. */
+  public double approximateSum(long rowCount, long offsetSum) {
+    return sumKeys(rowCount, offsetSum) / format.getDivisor();
   }
 
-  /** Returns what the sum of those values exceeds {@link #divideKeys} by. */
-  public double computeError(long keySum, long residualSum) {
+  /** Returns what the sum of those values exceeds {@link #approximateSum} by. */
+  public double computeError(long rowCount, long offsetSum, long residualOffsetSum) {
     double divisor = format.getDivisor();
-    double remainder = Math.fma(-divideKeys(keySum), divisor, (double) keySum);
-    return (remainder + (double) residualSum * unit) / divisor;
+    double remainder =
+        Math.fma(-approximateSum(rowCount, offsetSum), divisor, sumKeys(rowCount, offsetSum));
+    return (remainder + (double) (residualOffsetSum - rowCount * maxMagnitude) * unit) / divisor;
+  }
+
+  private double sumKeys(long rowCount, long offsetSum) {
+    return (double) (range.first() * rowCount + range.step() * offsetSum);
   }
 }

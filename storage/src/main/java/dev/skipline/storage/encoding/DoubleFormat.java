@@ -29,7 +29,7 @@ public record DoubleFormat(boolean isFloat, int scale) {
   /** Adding this rounds a magnitude below 2^51 to an integer held in the low bits of the sum. */
   static final double ROUNDING_BIAS = 0x1.8p52;
 
-  private static final long ROUNDING_BIAS_BITS = Double.doubleToRawLongBits(ROUNDING_BIAS);
+  static final long ROUNDING_BIAS_BITS = Double.doubleToRawLongBits(ROUNDING_BIAS);
 
   public static DoubleFormat fromByte(int encoded) {
     Corruption.check(encoded >>> 1 <= BITS, "unknown double format");

@@ -35,26 +35,19 @@ final class PatchedSequence extends LongSequence {
   void readLongs(int from, int to, long addend, long[] output, int offset) {
     frame.readLongs(from, to, addend, output, offset);
     ReadBuffers.Level patches = ReadBuffers.get().levels[depth];
-    for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
-      if (canExpandPage(start, to)) {
-        int rank = positions.getRank(start);
-        exceptions.readLongs(
-            rank,
-            rank + positions.readWords(start, start + ColumnChunk.PAGE_ROWS, patches),
-            addend,
-            patches.values,
-            0);
+    for (int start = from, end; start < to; start = end) {
+      end = findBatchEnd(start, to);
+      int first = offset + start - from;
+      boolean expands = canExpand(start, end);
+      int count = readPositions(start, end, expands, patches);
+      int rank = count == 0 ? 0 : positions.getRank(start);
+      exceptions.readLongs(rank, rank + count, addend, patches.values, 0);
+      if (expands) {
         BitmapKernels.expandValues(
-            patches.values,
-            patches.positionWords,
-            ColumnChunk.PAGE_WORDS,
-            output,
-            offset + start - from);
-        continue;
+            patches.values, patches.positionWords, (end - start) / Long.SIZE, output, first);
       }
-      int count = readExceptions(start, to, addend, patches);
-      for (int i = 0; i < count; i++) {
-        output[offset + start - from + patches.positions[i]] = patches.values[i];
+      for (int i = 0; !expands && i < count; i++) {
+        output[first + patches.targets[i]] = patches.values[i];
       }
     }
   }
@@ -63,25 +56,19 @@ final class PatchedSequence extends LongSequence {
   void readInts(int from, int to, int[] output, int offset) {
     frame.readInts(from, to, output, offset);
     ReadBuffers.Level patches = ReadBuffers.get().levels[depth];
-    for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
-      if (canExpandPage(start, to)) {
-        int rank = positions.getRank(start);
-        exceptions.readInts(
-            rank,
-            rank + positions.readWords(start, start + ColumnChunk.PAGE_ROWS, patches),
-            patches.positions,
-            0);
+    for (int start = from, end; start < to; start = end) {
+      end = findBatchEnd(start, to);
+      int first = offset + start - from;
+      boolean expands = canExpand(start, end);
+      int count = readPositions(start, end, expands, patches);
+      int rank = count == 0 ? 0 : positions.getRank(start);
+      exceptions.readInts(rank, rank + count, patches.positions, 0);
+      if (expands) {
         BitmapKernels.expandValues(
-            patches.positions,
-            patches.positionWords,
-            ColumnChunk.PAGE_WORDS,
-            output,
-            offset + start - from);
-        continue;
+            patches.positions, patches.positionWords, (end - start) / Long.SIZE, output, first);
       }
-      int count = readExceptions(start, to, 0, patches);
-      for (int i = 0; i < count; i++) {
-        output[offset + start - from + patches.positions[i]] = (int) patches.values[i];
+      for (int i = 0; !expands && i < count; i++) {
+        output[first + patches.targets[i]] = patches.positions[i];
       }
     }
   }
@@ -91,7 +78,7 @@ final class PatchedSequence extends LongSequence {
     frame.lookUpLongs(indexes, from, to, addend, output, offset);
     ReadBuffers.Level patches = ReadBuffers.get().levels[depth];
     int[] ranks = patches.positions;
-    positions.findIndexes(indexes, from, to, ranks);
+    positions.findIndexes(indexes, from, to, patches);
     int count = 0;
     for (int i = 0; i < to - from; i++) {
       int rank = ranks[i];
@@ -222,30 +209,28 @@ final class PatchedSequence extends LongSequence {
   /** Like {@link #findMatches}, for the exceptions, or the other values if {@code inverted}. */
   void markExceptions(boolean inverted, int from, int to, long[] bitmap, int firstWord) {
     ReadBuffers.Level buffers = ReadBuffers.get().levels[depth];
-    positions.readWords(from, to, buffers);
+    positions.copyWords(from, to, buffers);
     long inversion = inverted ? -1L : 0;
     for (int word = 0, wordCount = Math.ceilDiv(to - from, Long.SIZE); word < wordCount; word++) {
       bitmap[firstWord + word] = buffers.positionWords[word] ^ inversion;
     }
   }
 
-  private boolean canExpandPage(int from, int limit) {
-    return Species.HAS_COMPRESS
-        && positions.isDense()
-        && from % Long.SIZE == 0
-        && limit - from >= ColumnChunk.PAGE_ROWS;
+  /** A batch of more than a word ends at a word, so that it and the next can be expanded. */
+  private static int findBatchEnd(int from, int limit) {
+    int end = Math.min(limit, from + SelectedRange.MAX_ROWS);
+    return end - from >= Long.SIZE ? end & -Long.SIZE : end;
   }
 
-  /** Reads the positions and values of the exceptions of up to a page, and returns their count. */
-  private int readExceptions(int from, int limit, long addend, ReadBuffers.Level patches) {
-    int count =
-        positions.readPositions(
-            from, Math.min(limit, from + ColumnChunk.PAGE_ROWS), patches.positions);
-    if (count > 0) {
-      int rank = positions.getRank(from);
-      exceptions.readLongs(rank, rank + count, addend, patches.values, 0);
-    }
-    return count;
+  private boolean canExpand(int from, int to) {
+    return Species.HAS_COMPRESS && positions.isDense() && (from | to) % Long.SIZE == 0;
+  }
+
+  /** Reads the positions of the exceptions as words or as targets, and returns their count. */
+  private int readPositions(int from, int to, boolean asWords, ReadBuffers.Level patches) {
+    return asWords
+        ? positions.readWords(from, to, patches)
+        : positions.readPositions(from, to, patches.targets);
   }
 
   @Override

@@ -16,16 +16,14 @@ import java.util.Arrays;
 final class PositionSet {
   private static final int GROUP_LENGTH = 256;
 
+  /** Ranks of whole words are faster than a search if one index in this many is looked up. */
+  private static final int MAX_INDEXED_SPARSITY = 512;
+
   private final VerifiedRange data;
   private final int memberCount;
   private final int membersOffset;
   private final boolean isBitmap;
   private final int length;
-
-  /** The bitmap of a list's {@link #convertedPages}; a scan visits a sparse column repeatedly. */
-  private long[] convertedWords = LongArrays.EMPTY_ARRAY;
-
-  private long convertedPages;
 
   PositionSet(ChecksummedFile file, ByteCursor descriptor, int length) {
     this.length = length;
@@ -120,41 +118,36 @@ final class PositionSet {
     return ~rank;
   }
 
-  /** Writes {@link #findIndex} of each of {@code indexes[from..to)}, which do not descend. */
-  void findIndexes(int[] indexes, int from, int to, int[] output) {
-    if (from == to) {
+  /**
+   * Writes {@link #findIndex} of each of {@code indexes[from..to)}, which do not descend, to {@code
+   * buffers.positions}.
+   */
+  void findIndexes(int[] indexes, int from, int to, ReadBuffers.Level buffers) {
+    int[] output = buffers.positions;
+    int start = from == to ? 0 : indexes[from] & -GROUP_LENGTH;
+    if (from == to || (to - from) * MAX_INDEXED_SPARSITY < indexes[to - 1] - start) {
+      for (int i = from; i < to; i++) {
+        output[i - from] = findIndex(indexes[i]);
+      }
       return;
     }
-    int origin = loadGroups(indexes[from], indexes[to - 1] + 1);
-    byte[] bytes = data.getBytes();
-    for (int i = from; isBitmap && i < to; i++) {
-      output[i - from] = findInBitmap(bytes, origin, indexes[i]);
+    int end = indexes[to - 1] + 1;
+    copyWords(start, end, buffers);
+    long[] words = buffers.positionWords;
+    int[] ranks = buffers.targets;
+    for (int word = 0, rank = getRank(start), wordCount = Math.ceilDiv(end - start, Long.SIZE);
+        word < wordCount;
+        word++) {
+      ranks[word] = rank;
+      rank += Long.bitCount(words[word]);
     }
-    for (int i = from; !isBitmap && i < to; i++) {
-      output[i - from] = findInList(bytes, origin, indexes[i]);
+    for (int i = from; i < to; i++) {
+      int index = indexes[i] - start;
+      long lowerBits = words[index >>> 6] << ~index;
+      // The sign is the bit of the index itself.
+      int rank = ranks[index >>> 6] + Long.bitCount(lowerBits << 1);
+      output[i - from] = rank ^ ~(int) (lowerBits >> 63);
     }
-  }
-
-  private int findInBitmap(byte[] bytes, int origin, int index) {
-    int word = index >>> 6;
-    int position = origin + membersOffset + (word & -4) * Long.BYTES;
-    long bits = LittleEndian.getLong(bytes, position + (word & 3) * Long.BYTES);
-    int rank =
-        getGroupRank(bytes, origin, index >>> 8)
-            + (Long.bitCount(LittleEndian.getLong(bytes, position)) & (-(word & 3) >> 31))
-            + (Long.bitCount(LittleEndian.getLong(bytes, position + 8)) & ((1 - (word & 3)) >> 31))
-            + (Long.bitCount(LittleEndian.getLong(bytes, position + 16)) & ((2 - (word & 3)) >> 31))
-            + Long.bitCount(bits & ~(-1L << index));
-    return rank ^ (((int) (bits >>> index) & 1) - 1);
-  }
-
-  private int findInList(byte[] bytes, int origin, int index) {
-    int ranks = (int) LittleEndian.getLong(bytes, origin + (index >>> 8) * Short.BYTES);
-    int end = ranks >>> Short.SIZE;
-    int members = origin + membersOffset;
-    int rank = BitmapKernels.findCeiling(bytes, members + (ranks & 0xFFFF), members + end, (byte) index) - members;
-    int difference = (bytes[members + rank] ^ index) & 0xFF;
-    return rank ^ (((end - 1 - rank) | -difference) >> 31);
   }
 
   /** Loads the ranks and the members of the groups of {@code from} to {@code to} (exclusive). */
@@ -169,25 +162,21 @@ final class PositionSet {
 
   /** Returns the number of members below {@code index}, which must be less than the length. */
   int getRank(int index) {
+    int group = index / GROUP_LENGTH;
     if (index % GROUP_LENGTH == 0) {
-      int position = index / GROUP_LENGTH * Short.BYTES;
-      int origin = data.loadBytes(position, position + Short.BYTES);
-      return getGroupRank(data.getBytes(), origin, index / GROUP_LENGTH);
+      int origin = data.loadBytes(group * Short.BYTES, (group + 1) * Short.BYTES);
+      return getGroupRank(data.getBytes(), origin, group);
     }
-    int origin = loadGroups(index, index + 1);
-    int found =
-        isBitmap
-            ? findInBitmap(data.getBytes(), origin, index)
-            : findInList(data.getBytes(), origin, index);
+    int found = findIndex(index);
     return found < 0 ? ~found : found;
   }
 
   /**
    * Writes the members from {@code from} to {@code to} (exclusive), less {@code from}, to {@code
-   * output} and returns their count. The range is not empty and at most a page long.
+   * output} and returns their count. The range is not empty and at most {@link SelectedRange#MAX_ROWS} long.
    */
   int readPositions(int from, int to, int[] output) {
-    return isBitmap ? readBitmapPositions(from, to, output) : readListedPositions(from, to, output);
+    return isBitmap ? readBitmapPositions(from, to, output) : readListedPositions(from, to, from, output);
   }
 
   /**
@@ -195,76 +184,29 @@ final class PositionSet {
    * buffers.positionWords}, and returns the number of members.
    */
   int readWords(int from, int to, ReadBuffers.Level buffers) {
+    copyWords(from, to, buffers);
+    return BitmapKernels.countBits(buffers.positionWords, 0, Math.ceilDiv(to - from, Long.SIZE));
+  }
+
+  /** Like {@link #readWords}. It overwrites {@code buffers.targets}. */
+  void copyWords(int from, int to, ReadBuffers.Level buffers) {
     long[] words = buffers.positionWords;
     int wordCount = Math.ceilDiv(to - from, Long.SIZE);
     if (isBitmap) {
       int position = loadGroups(from, to) + membersOffset + from / Byte.SIZE;
       BitmapKernels.convertToWords(data.getBytes(), position, wordCount, words);
-    } else if (convertedPages == 0 && to - from < SelectedRange.MAX_ROWS) {
-      convertListToWords(from & -GROUP_LENGTH, to, words, 0);
-      System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
-    } else {
-      convertPages(from, to);
-      System.arraycopy(convertedWords, from / Long.SIZE, words, 0, wordCount);
-    }
-    words[wordCount - 1] &= -1L >>> -to;
-    return BitmapKernels.countBits(words, 0, wordCount);
-  }
-
-  private void convertPages(int from, int to) {
-    long pages = ColumnChunk.getAllPages(to) & (-1L << (from / ColumnChunk.PAGE_ROWS));
-    if ((pages & ~convertedPages) == 0) {
+      words[wordCount - 1] &= -1L >>> -to;
       return;
     }
-    if (convertedPages == 0) {
-      convertedWords = new long[ColumnChunk.countPages(length) * ColumnChunk.PAGE_WORDS];
-    }
-    int start = from & -ColumnChunk.PAGE_ROWS;
-    int end = Math.min(length, ColumnChunk.countPages(to) * ColumnChunk.PAGE_ROWS);
-    convertListToWords(start, end, convertedWords, start / Long.SIZE);
-    convertedPages |= pages;
-  }
-
-  /** Writes the words of whole groups, of which the first starts at {@code from}. */
-  private void convertListToWords(int from, int to, long[] words, int firstWord) {
-    int firstGroup = from / GROUP_LENGTH;
-    int groupCount = (to - 1) / GROUP_LENGTH + 1 - firstGroup;
-    int origin = loadGroups(from, to);
-    int members = origin + membersOffset;
-    byte[] bytes = data.getBytes();
-    boolean[] flags = ReadBuffers.get().flags;
-    int batchGroups = SelectedRange.MAX_ROWS / GROUP_LENGTH;
-    int next = members + getGroupRank(bytes, origin, firstGroup);
-    for (int batch = 0; batch < groupCount; batch += batchGroups) {
-      int count = Math.min(batchGroups, groupCount - batch);
-      Arrays.fill(flags, 0, count * GROUP_LENGTH, false);
-      for (int group = 0; group < count; group++) {
-        int endRank = getGroupRank(bytes, origin, firstGroup + batch + group + 1);
-        next = setFlags(bytes, next, members + endRank, flags, group * GROUP_LENGTH);
-      }
-      BitmapKernels.packFlags(
-          flags,
-          count * GROUP_LENGTH / Long.SIZE,
-          words,
-          firstWord + batch * GROUP_LENGTH / Long.SIZE);
-    }
-  }
-
-  /**
-   * Sets the flag at {@code offset} plus each of {@code lowBytes[from..to)}, and returns {@code
-   * to}. A step takes eight members, repeating the first in place of missing ones, so that a sparse
-   * group has no unpredictable branch.
-   */
-  private static int setFlags(byte[] lowBytes, int from, int to, boolean[] flags, int offset) {
-    for (int next = from; next < to; next += Math.min(Long.BYTES, to - next)) {
-      long members = LittleEndian.getLong(lowBytes, next);
-      long present = -1L >>> -(Math.min(Long.BYTES, to - next) * Byte.SIZE);
-      members = (members & present) | ((members & 0xFF) * 0x0101010101010101L & ~present);
-      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-        flags[offset + ((int) (members >>> shift) & 0xFF)] = true;
+    Arrays.fill(words, 0, wordCount, 0);
+    int[] members = buffers.targets;
+    for (int start = from; start < to; start += SelectedRange.MAX_ROWS) {
+      int count =
+          readListedPositions(start, Math.min(to, start + SelectedRange.MAX_ROWS), from, members);
+      for (int i = 0; i < count; i++) {
+        words[(members[i] >>> 6) & (words.length - 1)] |= 1L << members[i];
       }
     }
-    return to;
   }
 
   private int readBitmapPositions(int from, int to, int[] output) {
@@ -280,7 +222,8 @@ final class PositionSet {
     return count;
   }
 
-  private int readListedPositions(int from, int to, int[] output) {
+  /** Writes the members less {@code base}. */
+  private int readListedPositions(int from, int to, int base, int[] output) {
     int firstRank = getRank(from);
     int origin = loadGroups(from, to);
     byte[] bytes = data.getBytes();
@@ -291,12 +234,12 @@ final class PositionSet {
           bytes,
           origin + membersOffset + firstRank + count,
           end - count,
-          group * GROUP_LENGTH - from,
+          group * GROUP_LENGTH - base,
           output,
           count);
       count = end;
     }
-    while (count > 0 && output[count - 1] >= to - from) {
+    while (count > 0 && output[count - 1] >= to - base) {
       count--;
     }
     return count;

@@ -22,7 +22,7 @@ final class ReadBuffers {
     // Kernels read up to a vector past the last value.
     final long[] values = new long[CAPACITY + Long.SIZE];
     final int[] positions = new int[CAPACITY + Long.SIZE];
-    final int[] targets = new int[SelectedRange.MAX_ROWS];
+    final int[] targets = new int[CAPACITY];
     final long[] positionWords = new long[MAX_WORDS];
     final long[] childMatches = new long[MAX_WORDS + 2];
     final long[] outputWords = new long[CAPACITY / Long.SIZE];

@@ -23,8 +23,9 @@ final class RunLengthSequence extends LongSequence {
 
   @Override
   void lookUpLongs(int[] indexes, int from, int to, long addend, long[] output, int offset) {
-    int[] runs = ReadBuffers.get().levels[depth].positions;
-    changes.findIndexes(indexes, from, to, runs);
+    ReadBuffers.Level buffers = ReadBuffers.get().levels[depth];
+    changes.findIndexes(indexes, from, to, buffers);
+    int[] runs = buffers.positions;
     for (int i = 0; i < to - from; i++) {
       // A member starts the run after its rank.
       runs[i] = (runs[i] ^ (runs[i] >> 31)) + (~runs[i] >>> 31);
@@ -40,7 +41,7 @@ final class RunLengthSequence extends LongSequence {
   @Override
   void readLongs(int from, int to, long addend, long[] output, int offset) {
     ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
-    for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
+    for (int start = from; start < to; start += SelectedRange.MAX_ROWS) {
       ArrayKernels.fillRuns(
           runs.values,
           runs.positions,
@@ -53,15 +54,15 @@ final class RunLengthSequence extends LongSequence {
   @Override
   void readInts(int from, int to, int[] output, int offset) {
     ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
-    for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
+    for (int start = from; start < to; start += SelectedRange.MAX_ROWS) {
       ArrayKernels.fillRuns(
           runs.values, runs.positions, readRuns(start, to, 0, runs), output, offset + start - from);
     }
   }
 
-  /** Reads the values and ends of the runs of up to a page, of which the first may be empty. */
+  /** Reads the values and ends of the runs of one batch, of which the first may be empty. */
   private int readRuns(int from, int limit, long addend, ReadBuffers.Level runs) {
-    int to = Math.min(limit, from + ColumnChunk.PAGE_ROWS);
+    int to = Math.min(limit, from + SelectedRange.MAX_ROWS);
     int changeCount = changes.readPositions(from, to, runs.positions);
     runs.positions[changeCount] = to - from;
     int firstRun = changes.getRank(from);
