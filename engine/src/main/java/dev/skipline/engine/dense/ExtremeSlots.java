@@ -1,5 +1,7 @@
 package dev.skipline.engine.dense;
 
+import dev.skipline.core.type.SortKeys;
+import dev.skipline.storage.encoding.DoubleFormat;
 import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import dev.skipline.storage.encoding.KeyRange;
@@ -23,11 +25,11 @@ final class ExtremeSlots extends SlotAccumulator {
   private long[] extremes = {};
   private long[] sortKeys = {};
 
-  /** The range of {@link #extremeOffsets}; null if they are not in use. */
-  private @Nullable KeyRange offsetRange;
+  /** The format of {@link #extremeKeys}; null if they are not in use. */
+  private @Nullable DoubleFormat keyFormat;
 
-  /** Like {@link #extremes}, for the rows since the range changed; the least int without a row. */
-  private int[] extremeOffsets = {};
+  /** Like {@link #extremes}, for undecoded doubles; the least long in a slot without a row. */
+  private long[] extremeKeys = {};
 
   ExtremeSlots(DataType type, boolean isMaximum) {
     this.type = type;
@@ -38,45 +40,50 @@ final class ExtremeSlots extends SlotAccumulator {
   void resetSlots(int count) {
     super.resetSlots(count);
     extremes = fillSlots(extremes, count, Long.MIN_VALUE);
-    offsetRange = null;
+    keyFormat = null;
   }
 
-  /** Each change of the range visits all slots, which a chunk with few rows does not repay. */
+  /** Each change of the format visits all slots, which a chunk with few rows does not repay. */
   @Override
   boolean acceptsOffsets(KeyRange range, SlotRows rows) {
-    return range.equals(offsetRange)
-        || rows.getCodeCount() == 1
-        || getSlotCount() <= 4 * rows.getRowCount();
+    return range.format() == null
+        || (range.hasDecimals()
+            && (range.format().equals(keyFormat) || getSlotCount() <= 4 * rows.getRowCount()));
   }
 
   @Override
   void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
-    if (!range.equals(offsetRange)) {
-      mergeOffsets();
-      offsetRange = range;
-      extremeOffsets =
-          extremeOffsets.length == extremes.length ? extremeOffsets : new int[extremes.length];
-      Arrays.fill(extremeOffsets, 0, getSlotCount(), Integer.MIN_VALUE);
+    if (range.format() != null && !range.format().equals(keyFormat)) {
+      mergeKeys();
+      keyFormat = range.format();
+      extremeKeys = fillSlots(extremeKeys, getSlotCount(), Long.MIN_VALUE);
     }
-    int count = rows.getRowCount();
+    long[] states = range.format() == null ? extremes : extremeKeys;
     int[] slots = rows.getSlots();
     if (slots == null) {
-      extremeOffsets[0] =
-          Math.max(extremeOffsets[0], OffsetKernels.findGreatest(offsets, count, (int) inversion));
-    } else {
-      OffsetKernels.keepGreatest(slots, offsets, count, (int) inversion, extremeOffsets);
+      int offset = OffsetKernels.findExtreme(offsets, rows.getRowCount(), (int) inversion);
+      states[0] = Math.max(states[0], range.getKey(offset) ^ inversion);
+      return;
     }
+    // Inverting a key negates it and subtracts 1, so the inverted keys are evenly spaced too.
+    OffsetKernels.keepGreatest(
+        slots,
+        offsets,
+        rows.getRowCount(),
+        inversion == 0 ? range.step() : -range.step(),
+        range.first() ^ inversion,
+        states);
   }
 
-  private void mergeOffsets() {
-    KeyRange range = offsetRange;
-    for (int slot = 0; range != null && slot < getSlotCount(); slot++) {
-      if (extremeOffsets[slot] != Integer.MIN_VALUE) {
-        long key = range.getSortKey(extremeOffsets[slot] ^ (int) inversion);
-        extremes[slot] = Math.max(extremes[slot], key ^ inversion);
+  private void mergeKeys() {
+    DoubleFormat format = keyFormat;
+    for (int slot = 0; format != null && slot < getSlotCount(); slot++) {
+      if (extremeKeys[slot] != Long.MIN_VALUE) {
+        double value = format.decodeKey(extremeKeys[slot] ^ inversion);
+        extremes[slot] = Math.max(extremes[slot], SortKeys.fromDouble(value) ^ inversion);
       }
     }
-    offsetRange = null;
+    keyFormat = null;
   }
 
   @Override
@@ -100,7 +107,7 @@ final class ExtremeSlots extends SlotAccumulator {
 
   @Override
   List<Vector> buildStates(OccupiedCodes occupied) {
-    mergeOffsets();
+    mergeKeys();
     long[] valueCounts = countValues(occupied);
     long[] keys = new long[valueCounts.length];
     boolean[] nulls = new boolean[keys.length];

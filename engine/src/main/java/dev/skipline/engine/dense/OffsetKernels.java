@@ -128,8 +128,8 @@ final class OffsetKernels {
     return bits;
   }
 
-  /** Returns the greatest {@code offset ^ inversion}. */
-  static int findGreatest(int[] offsets, int count, int inversion) {
+  /** Returns the greatest offset, or the least if {@code inversion} is -1. */
+  static int findExtreme(int[] offsets, int count, int inversion) {
     IntVector lanes = IntVector.broadcast(INTS, Integer.MIN_VALUE);
     int i = 0;
     for (; i <= count - INT_LANES; i += INT_LANES) {
@@ -140,7 +140,7 @@ final class OffsetKernels {
     for (; i < count; i++) {
       greatest = Math.max(greatest, offsets[i] ^ inversion);
     }
-    return greatest;
+    return greatest ^ inversion;
   }
 
   /** Adds {@code step * offset + addend} to the state of each row. Its length is a power of two. */
@@ -154,10 +154,11 @@ final class OffsetKernels {
     }
   }
 
-  /** Raises each state to the greatest {@code offset ^ inversion} of its rows. */
-  static void keepGreatest(int[] slots, int[] offsets, int count, int inversion, int[] states) {
+  /** Raises each state to the greatest {@code step * offset + addend} of its rows. */
+  static void keepGreatest(
+      int[] slots, int[] offsets, int count, long step, long addend, long[] states) {
     for (int i = 0; i < count; i++) {
-      int key = offsets[i] ^ inversion;
+      long key = step * offsets[i] + addend;
       if (key > states[slots[i] & (states.length - 1)]) {
         states[slots[i] & (states.length - 1)] = key;
       }

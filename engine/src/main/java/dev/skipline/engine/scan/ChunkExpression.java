@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.filter.BucketWidthFinder;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.error.SqlException;
@@ -57,10 +58,11 @@ final class ChunkExpression {
   private @Nullable TimeCoder timeCoder;
   private @Nullable WidenedCodes widenedCodes;
   private final @Nullable LookupCodes lookupCodes;
+  private @Nullable BinCodes binCodes;
   private @Nullable BranchCodes branchCodes;
 
-  /** Positive until {@link #branchCodes} has been created, which few rows would not repay. */
-  private int rowsUntilBranches;
+  /** Positive until enough rows have passed to repay looking for bins and branches. */
+  private int rowsUntilAnalysis;
 
   /** Whether decoding and evaluating a row is faster than looking up its code. */
   private final boolean isCheap;
@@ -76,6 +78,7 @@ final class ChunkExpression {
   private final ScratchArrays scratchArrays = new ScratchArrays();
   private final ScanWorkerMemory.Charge scratchCharge;
   private @Nullable List<ChunkExpression> operands;
+  private @Nullable TimeOperands timeOperands;
 
   /** The operands, at any depth, that are looked up by code in the current chunk. */
   private List<ChunkExpression> mappedOperands = List.of();
@@ -93,7 +96,7 @@ final class ChunkExpression {
         hasLookup && LookupCodes.isCodedColumn(expression)
             ? new LookupCodes((Expression.Call) expression, reader)
             : null;
-    rowsUntilBranches = reader.isPruningEnabled() && !hasLookup ? MIN_ANALYZED_ROWS : 0;
+    rowsUntilAnalysis = reader.isPruningEnabled() && !hasLookup ? MIN_ANALYZED_ROWS : 0;
     plainColumn =
         expression instanceof Expression.ColumnReference column ? reader.getColumn(column) : null;
     isCheap = Vectors.hasSortKeys(expression.type()) && !ExpressionOperands.isCostly(expression);
@@ -103,11 +106,10 @@ final class ChunkExpression {
       if (!Vectors.hasSortKeys(column.type())) {
         textColumns.add(reader.getColumn(column));
       }
-      if (references.size() == 1
-          && reader.isPruningEnabled()
-          && (column.type().kind() == TypeKind.TIMESTAMP
-              || column.type().kind() == TypeKind.TIMESTAMPTZ)) {
-        timeCoder = new TimeCoder(expression, column, reader.getColumn(column));
+      if (references.size() == 1 && reader.isPruningEnabled() && isTimestamp(column)) {
+        timeCoder =
+            new TimeCoder(
+                new BucketWidthFinder(expression, column)::findWidth, reader.getColumn(column));
       }
       if (references.size() == 1
           && reader.isPruningEnabled()
@@ -118,12 +120,21 @@ final class ChunkExpression {
     }
   }
 
+  static boolean isTimestamp(Expression expression) {
+    return expression.type().kind() == TypeKind.TIMESTAMP
+        || expression.type().kind() == TypeKind.TIMESTAMPTZ;
+  }
+
   static List<ChunkExpression> compileAll(List<Expression> expressions, ChunkReader reader) {
     List<ChunkExpression> compiled = new ArrayList<>(expressions.size());
     for (Expression expression : expressions) {
       compiled.add(new ChunkExpression(expression, reader));
     }
     return compiled;
+  }
+
+  Expression getExpression() {
+    return expression;
   }
 
   List<ColumnReader> getTextColumns() {
@@ -163,9 +174,9 @@ final class ChunkExpression {
       if (coded != null || !prefersFewCodes || findPlainColumn() != null) {
         return coded;
       }
-      codedValues = prepareBranchesOrOperands(rowCount, true);
+      codedValues = prepareParts(rowCount, true);
     } else {
-      codedValues = prepareBranchesOrOperands(rowCount, prefersFewCodes);
+      codedValues = prepareParts(rowCount, prefersFewCodes);
     }
     return codedValues;
   }
@@ -195,13 +206,23 @@ final class ChunkExpression {
     return isColumn && codedValues == null ? source : codedValues;
   }
 
-  private @Nullable CodedValues prepareBranchesOrOperands(int rowCount, boolean allowsBranches) {
-    if (allowsBranches && rowsUntilBranches > 0) {
-      rowsUntilBranches -= rowCount;
-      branchCodes = rowsUntilBranches > 0 ? null : BranchCodes.create(expression, reader);
+  /** Finds codes for an expression that no mapping of one column's codes serves. */
+  private @Nullable CodedValues prepareParts(int rowCount, boolean prefersFewCodes) {
+    if (prefersFewCodes && rowsUntilAnalysis > 0) {
+      rowsUntilAnalysis -= rowCount;
+      if (rowsUntilAnalysis <= 0) {
+        branchCodes = BranchCodes.create(expression, reader);
+        binCodes =
+            BinCodes.isBin(expression)
+                ? new BinCodes(expression, columns.values().iterator().next(), reader)
+                : null;
+      }
     }
-    if (allowsBranches && branchCodes != null) {
+    if (prefersFewCodes && branchCodes != null) {
       return branchCodes.prepareChunk();
+    }
+    if (prefersFewCodes && binCodes != null) {
+      return binCodes.prepareChunk();
     }
     return rowCount >= MIN_ANALYZED_ROWS && reader.isPruningEnabled()
         ? prepareOperands(rowCount)
@@ -213,6 +234,7 @@ final class ChunkExpression {
     CodedValues coded = prepareChunk(rowCount, true);
     if (!(coded instanceof CodedValues.Mapped mapped)
         || mapped.source() instanceof BranchCodes
+        || mapped.source() instanceof BinCodes
         || expression instanceof Expression.ColumnReference) {
       return coded;
     }
@@ -250,6 +272,7 @@ final class ChunkExpression {
     }
     if (operands == null) {
       operands = compileAll(ExpressionOperands.listOperands(expression), reader);
+      timeOperands = isCostly ? TimeOperands.create(expression, operands, reader) : null;
     }
     List<ChunkExpression> mapped = new ArrayList<>();
     inputs.clear();
@@ -258,13 +281,20 @@ final class ChunkExpression {
       mapped.addAll(operand.codedValues == null ? operand.mappedOperands : List.of(operand));
     }
     mappedOperands = mapped;
-    return isCostly && !inputs.isEmpty() && countCombinations(inputs) <= MAX_COMBINATIONS
-        ? findCombinedMapping(operands, inputs, rowCount)
+    if (isCostly && !inputs.isEmpty() && countCombinations(inputs) <= MAX_COMBINATIONS) {
+      return findCombinedMapping(operands, inputs, rowCount);
+    }
+    if (timeOperands == null) {
+      return null;
+    }
+    List<@Nullable CodedValues> timeInputs = timeOperands.prepareChunk(inputs, rowCount);
+    return countCombinations(timeInputs) <= MAX_COMBINATIONS
+        ? findCombinedMapping(timeOperands.getOperands(), timeInputs, rowCount)
         : null;
   }
 
   /** Returns infinity if one of {@code inputs} has no codes. */
-  private static double countCombinations(List<@Nullable CodedValues> inputs) {
+  static double countCombinations(List<@Nullable CodedValues> inputs) {
     double product = 1;
     for (CodedValues input : inputs) {
       product *=

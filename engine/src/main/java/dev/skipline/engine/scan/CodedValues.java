@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -15,6 +16,12 @@ interface CodedValues {
   int getCodeCount();
 
   void readCodes(RowBlock block, int[] codes);
+
+  /** Reads the result of {@code mapper} for each code, computed once per run if there are runs. */
+  default void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
+    readCodes(block, codes);
+    mapper.mapCodes(codes, block.getCount());
+  }
 
   /** Returns the values of {@code codes[0..count)} in a new vector. */
   Vector decodeCodes(int[] codes, int count);
@@ -117,7 +124,12 @@ interface CodedValues {
 
     @Override
     public void readCodes(RowBlock block, int[] codes) {
-      column.readCodes(block, codes);
+      readCodes(block, CodeMapper.IDENTITY, codes);
+    }
+
+    @Override
+    public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
+      column.readCodes(block, mapper, codes);
     }
 
     @Override
@@ -147,6 +159,11 @@ interface CodedValues {
     @Override
     public void readCodes(RowBlock block, int[] codes) {
       source.readCodes(block, codes);
+    }
+
+    @Override
+    public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
+      source.readCodes(block, mapper, codes);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.CodeMapper;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
@@ -117,19 +118,19 @@ final class ColumnReader implements ColumnChunk.RangeEstimator {
     return transientValues;
   }
 
-  void readCodes(RowBlock block, int[] codes) {
+  void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
     long[] bitmap = block.findBitmap();
     if (bitmap == null) {
       accessPages(block.getPages()).readCodes(block.listRows(), block.getCount(), codes);
+      mapper.mapCodes(codes, block.getCount());
     } else {
-      accessPages(block.getPages()).readCodes(block.getPages(), bitmap, codes);
+      accessPages(block.getPages()).readCodes(block.getPages(), bitmap, mapper, codes);
     }
   }
 
-  /** Writes the offsets in the chunk's {@link ColumnChunk#findKeyRange key range}. */
-  void readOffsets(RowBlock block, int[] offsets) {
-    readCodes(block, offsets);
-    accessPages(0).convertToOffsets(offsets, block.getCount());
+  /** Like {@link #readCodes}, for the offsets in the chunk's {@link ColumnChunk#findKeyRange}. */
+  void readOffsets(RowBlock block, CodeMapper mapper, int[] offsets) {
+    readCodes(block, accessPages(0).createOffsetMapper(block.getCount()).andThen(mapper), offsets);
   }
 
   /** Returns the offsets of {@code block} in a buffer that any column's next call overwrites. */
@@ -137,7 +138,7 @@ final class ColumnReader implements ColumnChunk.RangeEstimator {
     OffsetBuffer buffer = owner.getOffsetBuffer();
     if (!equals(buffer.column) || !block.equals(buffer.block)) {
       buffer.offsets = IntArrays.grow(buffer.offsets, block.getCapacity(), 0);
-      readOffsets(block, buffer.offsets);
+      readOffsets(block, CodeMapper.IDENTITY, buffer.offsets);
       buffer.column = this;
       buffer.block = block;
     }

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.ArrayKernels;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.DoubleVector;
@@ -96,8 +97,12 @@ final class DistinctCodes implements CodedValues {
 
   @Override
   public void readCodes(RowBlock block, int[] codes) {
-    source.readCodes(block, codes);
-    ArrayKernels.lookUpInts(codes, block.getCount(), codesBySourceCode);
+    readCodes(block, CodeMapper.IDENTITY, codes);
+  }
+
+  @Override
+  public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
+    source.readCodes(block, CodeMapper.ofTable(codesBySourceCode).andThen(mapper), codes);
   }
 
   @Override

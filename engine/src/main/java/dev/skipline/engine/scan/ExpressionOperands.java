@@ -24,7 +24,7 @@ final class ExpressionOperands {
   /**
    * Returns the outermost costly subexpressions that read fewer columns than {@code expression},
    * its conditions, and the columns outside them. An expression of one column is divided into its
-   * conditions and the rest. Returns an empty list for a very large expression.
+   * conditions, bins and the rest. Returns an empty list for a very large expression.
    */
   static List<Expression> listOperands(Expression expression) {
     List<Expression> operands = new ArrayList<>();
@@ -56,16 +56,21 @@ final class ExpressionOperands {
       return false;
     }
     if (columnCount == 1 && !hasLookup(call)) {
-      return !BranchCodes.isCandidate(call) && hasBranches(call);
+      return !hasOwnCodes(call) && containsOwnCodes(call);
     }
     return callColumnCount == columnCount
         || !(isCostly(call) || (callColumnCount == 1 && BranchCodes.isCandidate(call)));
   }
 
-  private static boolean hasBranches(Expression expression) {
+  /** Whether {@code expression} can have few codes even if its column has none. */
+  private static boolean hasOwnCodes(Expression expression) {
+    return BranchCodes.isCandidate(expression) || BinCodes.isBin(expression);
+  }
+
+  private static boolean containsOwnCodes(Expression expression) {
     return expression instanceof Call call
-        && (BranchCodes.isCandidate(call)
-            || call.arguments().stream().anyMatch(ExpressionOperands::hasBranches));
+        && (hasOwnCodes(call)
+            || call.arguments().stream().anyMatch(ExpressionOperands::containsOwnCodes));
   }
 
   static boolean hasLookup(Expression expression) {

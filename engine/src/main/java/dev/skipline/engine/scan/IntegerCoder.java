@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.CodeMapper;
 import com.google.common.math.LongMath;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -57,8 +58,17 @@ final class IntegerCoder {
 
     @Override
     public void readCodes(RowBlock block, int[] codes) {
-      source.readCodes(block, codes);
-      for (int i = 0, rowCount = offset == 0 ? 0 : block.getCount(); i < rowCount; i++) {
+    readCodes(block, CodeMapper.IDENTITY, codes);
+  }
+
+  @Override
+  public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
+      CodeMapper shift = this::addOffset;
+      source.readCodes(block, offset == 0 ? mapper : shift.andThen(mapper), codes);
+    }
+
+    private void addOffset(int[] codes, int codeCount) {
+      for (int i = 0; i < codeCount; i++) {
         codes[i] += offset;
       }
     }

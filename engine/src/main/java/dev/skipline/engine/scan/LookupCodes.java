@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.ArrayKernels;
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +27,7 @@ final class LookupCodes implements CodedValues {
 
   private final KeyLookup lookup;
   private final ChunkExpression key;
+  private final IntegerCoder integerCoder = new IntegerCoder();
   private final Vector dictionary;
   private final ScanWorkerMemory.Charge charge;
 
@@ -61,6 +63,9 @@ final class LookupCodes implements CodedValues {
     if (coded == null) {
       return;
     }
+    if (coded instanceof Stored stored) {
+      coded = integerCoder.recodeChunk(stored, rowCount);
+    }
     Object dictionaryKey = coded.getDictionaryKey();
     if (!dictionaryKey.equals(keyDictionaryKey)) {
       keyDictionaryKey = dictionaryKey;
@@ -95,13 +100,18 @@ final class LookupCodes implements CodedValues {
 
   @Override
   public void readCodes(RowBlock block, int[] codes) {
+    readCodes(block, CodeMapper.IDENTITY, codes);
+  }
+
+  @Override
+  public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
     int[] mapped = codesByKeyCode;
     if (keyCodes == null || mapped == null) {
       lookup.findCodes(key.readTransient(block), codes);
-      return;
+      mapper.mapCodes(codes, block.getCount());
+    } else {
+      keyCodes.readCodes(block, CodeMapper.ofTable(mapped).andThen(mapper), codes);
     }
-    keyCodes.readCodes(block, codes);
-    ArrayKernels.lookUpInts(codes, block.getCount(), mapped);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import java.util.function.LongBinaryOperator;
 import dev.skipline.storage.encoding.ArrayKernels;
 import dev.skipline.storage.encoding.KeyRange;
 import dev.skipline.core.expression.Expression;
@@ -15,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  * constant within evenly spaced buckets. The value of a code is the start of its bucket.
  */
 final class TimeCoder {
-  private final BucketWidthFinder widths;
+  private final LongBinaryOperator widths;
   private final ColumnReader column;
 
-  TimeCoder(Expression expression, Expression.ColumnReference reference, ColumnReader column) {
-    widths = new BucketWidthFinder(expression, reference);
+  /** {@code widths} is like {@link BucketWidthFinder#findWidth}. */
+  TimeCoder(LongBinaryOperator widths, ColumnReader column) {
+    this.widths = widths;
     this.column = column;
   }
 
@@ -32,7 +34,7 @@ final class TimeCoder {
     }
     long min = extremes.values()[0];
     long max = extremes.values()[1];
-    long width = widths.findWidth(min, max);
+    long width = widths.applyAsLong(min, max);
     if (width == 0) {
       return null;
     }
@@ -67,12 +69,12 @@ final class TimeCoder {
       if (range != null
           && width % range.step() == 0
           && count * (double) width / range.step() <= 1 << 30) {
-        column.readOffsets(block, codes);
-        ArrayKernels.divideInts(
-            codes,
-            block.getCount(),
-            (int) ((range.first() - start) / range.step()),
-            (int) (width / range.step()));
+        int addend = (int) ((range.first() - start) / range.step());
+        int divisor = (int) (width / range.step());
+        column.readOffsets(
+            block,
+            (offsets, offsetCount) -> ArrayKernels.divideInts(offsets, offsetCount, addend, divisor),
+            codes);
         return;
       }
       long[] times = ((LongVector) column.readTransient(block)).values();

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.CodeMapper;
 import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
@@ -125,8 +126,13 @@ final class WidenedCodes implements CodedValues {
 
   @Override
   public void readCodes(RowBlock block, int[] codes) {
-    stored.column().readOffsets(block, codes);
-    convertOffsets(codes, block.getCount());
+    readCodes(block, CodeMapper.IDENTITY, codes);
+  }
+
+  @Override
+  public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
+    CodeMapper conversion = this::convertOffsets;
+    stored.column().readOffsets(block, conversion.andThen(mapper), codes);
   }
 
   private void convertOffsets(int[] offsets, int count) {
@@ -158,7 +164,7 @@ final class WidenedCodes implements CodedValues {
   public int findCommonCode(long pages) {
     int[] code = {stored.findCommonCode(pages)};
     if (code[0] >= 0) {
-      stored.column().accessPages(0).convertToOffsets(code, 1);
+      stored.column().accessPages(0).createOffsetMapper(1).mapCodes(code, 1);
       convertOffsets(code, 1);
     }
     return code[0];

@@ -81,21 +81,6 @@ class RandomScanTest extends ScanFixture {
     }
   }
 
-  private void clearSegments() {
-    segments.values().forEach(Segment::close);
-    segments.clear();
-    chunks.clear();
-  }
-
-  private static Batch filterRows(Batch all, Expression predicate) {
-    Vector matches = ExpressionEvaluator.evaluate(predicate, all::getColumn, all.rowCount());
-    int[] rows =
-        IntStream.range(0, all.rowCount())
-            .filter(row -> Objects.equals(matches.getValue(row), 1L))
-            .toArray();
-    return all.selectRows(rows, rows.length);
-  }
-
   @Test
   void randomScansMatchRowWiseEvaluation() throws IOException {
     for (int seed = 0; seed < Integer.getInteger("seeds", 16); seed++) {

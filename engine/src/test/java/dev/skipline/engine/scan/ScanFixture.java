@@ -1,5 +1,8 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -72,6 +75,21 @@ abstract class ScanFixture {
     SegmentWriter.writeSegment(path, columns, batches);
     segments.put(id, Segment.open(path));
     chunks.addAll(batches);
+  }
+
+  void clearSegments() {
+    segments.values().forEach(Segment::close);
+    segments.clear();
+    chunks.clear();
+  }
+
+  static Batch filterRows(Batch all, Expression predicate) {
+    Vector matches = ExpressionEvaluator.evaluate(predicate, all::getColumn, all.rowCount());
+    int[] rows =
+        IntStream.range(0, all.rowCount())
+            .filter(row -> Objects.equals(matches.getValue(row), 1L))
+            .toArray();
+    return all.selectRows(rows, rows.length);
   }
 
   List<SegmentScan> listScans(Expression predicate) {

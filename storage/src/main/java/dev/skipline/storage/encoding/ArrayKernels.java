@@ -91,15 +91,15 @@ public final class ArrayKernels {
     }
   }
 
-  static void fillRuns(long[] values, int[] ends, int runCount, int[] output, int offset) {
+  static void fillRuns(int[] values, int[] ends, int runCount, int[] output, int offset) {
     int vectorLimit = ends[runCount - 1] - INT_LANES;
     int start = 0;
     for (int run = 0; run < runCount; start = ends[run++]) {
       if (ends[run] > vectorLimit) {
-        Arrays.fill(output, offset + start, offset + ends[run], (int) values[run]);
+        Arrays.fill(output, offset + start, offset + ends[run], values[run]);
         continue;
       }
-      IntVector vector = IntVector.broadcast(INTS, (int) values[run]);
+      IntVector vector = IntVector.broadcast(INTS, values[run]);
       vector.intoArray(output, offset + start);
       for (int i = start + INT_LANES; i < ends[run]; i += INT_LANES) {
         vector.intoArray(output, offset + i);
@@ -143,13 +143,6 @@ public final class ArrayKernels {
     }
     for (; i < count; i++) {
       values[i] = (values[i] + addend) / divisor;
-    }
-  }
-
-  /** Replaces each of {@code indexes[0..count)} by its element of {@code table}. */
-  public static void lookUpInts(int[] indexes, int count, int[] table) {
-    for (int i = 0; i < count; i++) {
-      indexes[i] = table[indexes[i]];
     }
   }
 

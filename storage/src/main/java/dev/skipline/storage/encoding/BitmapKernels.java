@@ -410,22 +410,23 @@ public final class BitmapKernels {
     }
   }
 
-  static void compressValues(SelectedRange range, int[] values, int offset) {
+  /** Copies the selected values of {@code range}, which starts at {@code values[from]}. */
+  static void compressValues(SelectedRange range, int[] values, int from, int[] output, int offset) {
     int next = offset;
     for (int word = 0, wordCount = range.getWordCount(); word < wordCount; word++) {
       long bits = range.words()[range.firstWord() + word];
-      int first = offset + word * Long.SIZE;
+      int first = from + word * Long.SIZE;
       if (HAS_COMPRESS) {
         for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
           long laneBits = (bits >>> bit) & BitPacker.getMask(INT_LANES);
           IntVector.fromArray(INTS, values, first + bit)
               .compress(VectorMask.fromLong(INTS, laneBits))
-              .intoArray(values, next);
+              .intoArray(output, next);
           next += Long.bitCount(laneBits);
         }
       } else {
         for (; bits != 0; bits &= bits - 1) {
-          values[next++] = values[first + Long.numberOfTrailingZeros(bits)];
+          output[next++] = values[first + Long.numberOfTrailingZeros(bits)];
         }
       }
     }

@@ -231,8 +231,8 @@ abstract sealed class CodedChunk implements ColumnChunk
   }
 
   @Override
-  public final int readCodes(long pages, long[] bitmap, int[] output) {
-    return codes.sequence().selectInts(pages, bitmap, getRowCount(), output);
+  public final int readCodes(long pages, long[] bitmap, CodeMapper mapper, int[] output) {
+    return codes.sequence().selectInts(pages, bitmap, getRowCount(), mapper, output);
   }
 
   @Override

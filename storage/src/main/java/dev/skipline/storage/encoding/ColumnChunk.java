@@ -116,7 +116,8 @@ public interface ColumnChunk {
 
   void readCodes(int[] rows, int count, int[] output);
 
-  int readCodes(long pages, long[] bitmap, int[] output);
+  /** Reads the result of {@code mapper} for the code of each row. */
+  int readCodes(long pages, long[] bitmap, CodeMapper mapper, int[] output);
 
   /** Returns the range of a numeric chunk that has a value, if its offsets fit an int. */
   default @Nullable KeyRange findKeyRange() {
@@ -124,10 +125,10 @@ public interface ColumnChunk {
   }
 
   /**
-   * Replaces each of {@code codes[0..count)} by its offset in {@link #findKeyRange}. A chunk with
-   * such a range supports {@code readCodes} even if its codes are not dense.
+   * Returns a mapper of the codes of {@code rowCount} rows to their offsets in {@link #findKeyRange}. A chunk with such a
+   * range supports {@code readCodes} even if its codes are not dense.
    */
-  default void convertToOffsets(int[] codes, int count) {
+  default CodeMapper createOffsetMapper(int rowCount) {
     throw new UnsupportedOperationException("the chunk has no key range");
   }
 

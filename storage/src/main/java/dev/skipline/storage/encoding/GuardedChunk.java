@@ -97,8 +97,8 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
   }
 
   @Override
-  public int readCodes(long pages, long[] bitmap, int[] output) {
-    return runDecoder(() -> chunk.readCodes(pages, bitmap, output));
+  public int readCodes(long pages, long[] bitmap, CodeMapper mapper, int[] output) {
+    return runDecoder(() -> chunk.readCodes(pages, bitmap, mapper, output));
   }
 
   @Override
@@ -107,11 +107,15 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
   }
 
   @Override
-  public void convertToOffsets(int[] codes, int count) {
-    runDecoder(() -> {
-      chunk.convertToOffsets(codes, count);
-      return codes;
-    });
+  public CodeMapper createOffsetMapper(int rowCount) {
+    CodeMapper mapper = runDecoder(() -> chunk.createOffsetMapper(rowCount));
+    return mapper.equals(CodeMapper.IDENTITY)
+        ? mapper
+        : (codes, count) ->
+            runDecoder(() -> {
+              mapper.mapCodes(codes, count);
+              return codes;
+            });
   }
 
   @Override

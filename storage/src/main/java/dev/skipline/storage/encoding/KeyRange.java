@@ -20,13 +20,6 @@ public record KeyRange(long first, long step, int maxOffset, @Nullable DoubleFor
     return getKey(maxOffset);
   }
 
-  /** Returns a key that orders the values of all chunks, with -0.0 below 0.0. */
-  public long getSortKey(int offset) {
-    return format == null
-        ? getKey(offset)
-        : SortKeys.fromDoubleWithSignedZero(format.decodeKey(getKey(offset)));
-  }
-
   /** Whether the values are doubles of a decimal format, so none is NaN, infinite or -0.0. */
   public boolean hasDecimals() {
     return format != null && format.isDecimal();

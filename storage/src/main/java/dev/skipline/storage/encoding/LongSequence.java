@@ -96,15 +96,34 @@ abstract sealed class LongSequence
     return count;
   }
 
-  final int selectInts(long pages, long[] bitmap, int length, int[] output) {
+  /** Like {@link #selectLongs}, for the results of {@code mapper}. */
+  final int selectInts(long pages, long[] bitmap, int length, CodeMapper mapper, int[] output) {
+    boolean mapsStoredValues = !mapper.equals(CodeMapper.IDENTITY) && repeatsStoredValues();
     int count = 0;
     for (long rest = pages; rest != 0; ) {
       SelectedRange range = findFirstRange(rest, bitmap, length);
-      selectInts(range, output, count);
+      if (mapsStoredValues) {
+        selectMappedInts(range, mapper, output, count);
+      } else {
+        selectInts(range, output, count);
+      }
       count += range.count();
       rest &= ~ColumnChunk.getAllPages(range.to());
     }
+    if (!mapsStoredValues) {
+      mapper.mapCodes(output, count);
+    }
     return count;
+  }
+
+  /** Whether one stored value serves many indexes, so that {@link #selectMappedInts} is faster. */
+  boolean repeatsStoredValues() {
+    return false;
+  }
+
+  /** Like {@link #selectIntsInBulk}, and applies {@code mapper} to each stored value. */
+  void selectMappedInts(SelectedRange range, CodeMapper mapper, int[] output, int offset) {
+    throw new UnsupportedOperationException("the sequence stores a value for each index");
   }
 
   private static SelectedRange findFirstRange(long pages, long[] bitmap, int length) {
@@ -170,14 +189,9 @@ abstract sealed class LongSequence
   }
 
   void selectIntsInBulk(SelectedRange range, int[] output, int offset) {
-    for (int start = range.from(), next = offset;
-        start < range.to();
-        start += ColumnChunk.PAGE_ROWS) {
-      SelectedRange page = range.slicePage(start);
-      readInts(start, page.to(), output, next);
-      BitmapKernels.compressValues(page, output, next);
-      next += page.count();
-    }
+    int[] values = ReadBuffers.get().ints;
+    readInts(range.from(), range.to(), values, 0);
+    BitmapKernels.compressValues(range, values, 0, output, offset);
   }
 
   /** Reads the values at the strictly ascending {@code indexes[0..count)}. */

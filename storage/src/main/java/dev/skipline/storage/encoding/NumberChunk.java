@@ -169,26 +169,26 @@ final class NumberChunk extends CodedChunk {
   }
 
   @Override
-  public void convertToOffsets(int[] denseCodes, int count) {
+  public CodeMapper createOffsetMapper(int rowCount) {
     if (dictionary == null) {
-      return;
+      return CodeMapper.IDENTITY;
     }
     int entryCount = (int) codes.nullCode();
     int nullOffset = requireNonNull(findKeyRange()).maxOffset() + 1;
-    int[] offsets = dictionaryOffsets;
-    if (offsets == null) {
-      if (!recordLookups(count)) {
-        for (int i = 0; i < count; i++) {
-          denseCodes[i] = denseCodes[i] == entryCount ? nullOffset : (int) getOffset(denseCodes[i]);
-        }
-        return;
-      }
-      offsets = new int[entryCount + 1];
+    if (dictionaryOffsets == null && recordLookups(rowCount)) {
+      int[] offsets = new int[entryCount + 1];
       dictionary.readInts(0, entryCount, offsets, 0);
       offsets[entryCount] = nullOffset;
       dictionaryOffsets = offsets;
     }
-    ArrayKernels.lookUpInts(denseCodes, count, offsets);
+    if (dictionaryOffsets != null) {
+      return CodeMapper.ofTable(dictionaryOffsets);
+    }
+    return (denseCodes, count) -> {
+      for (int i = 0; i < count; i++) {
+        denseCodes[i] = denseCodes[i] == entryCount ? nullOffset : (int) getOffset(denseCodes[i]);
+      }
+    };
   }
 
   /** Returns the values of {@code rowCodes}, taking ownership of the array. */

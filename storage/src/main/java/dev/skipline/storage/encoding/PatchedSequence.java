@@ -1,5 +1,6 @@
 package dev.skipline.storage.encoding;
 
+import java.util.Arrays;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ChecksummedFile;
 import java.util.OptionalLong;
@@ -131,11 +132,33 @@ final class PatchedSequence extends LongSequence {
       return;
     }
     frame.selectInts(range, output, offset);
+    patchInts(range, patched, CodeMapper.IDENTITY, output, offset);
+  }
+
+  @Override
+  boolean repeatsStoredValues() {
+    return findFrameValue().isPresent();
+  }
+
+  @Override
+  void selectMappedInts(SelectedRange range, CodeMapper mapper, int[] output, int offset) {
+    int[] frequent = {(int) findFrameValue().orElseThrow()};
+    mapper.mapCodes(frequent, 1);
+    Arrays.fill(output, offset, offset + range.count(), frequent[0]);
+    SelectedRange patched = selectExceptions(range, ReadBuffers.get().levels[depth]);
+    patchInts(range, patched, mapper, output, offset);
+  }
+
+  /** Overwrites the selected values that are exceptions, after {@link #selectExceptions}. */
+  private void patchInts(
+      SelectedRange range, SelectedRange patched, CodeMapper mapper, int[] output, int offset) {
     if (patched.count() == 0) {
       return;
     }
-    exceptions.selectInts(patched, patches.positions, 0);
+    ReadBuffers.Level patches = ReadBuffers.get().levels[depth];
     SelectedRange targets = locateExceptions(range, patched, patches);
+    exceptions.selectInts(patched, patches.positions, 0);
+    mapper.mapCodes(patches.positions, patched.count());
     if (prefersExpansion(targets)) {
       BitmapKernels.expandValues(
           patches.positions, targets.words(), targets.getWordCount(), output, offset);

@@ -42,31 +42,50 @@ final class RunLengthSequence extends LongSequence {
   void readLongs(int from, int to, long addend, long[] output, int offset) {
     ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
     for (int start = from; start < to; start += SelectedRange.MAX_ROWS) {
-      ArrayKernels.fillRuns(
-          runs.values,
-          runs.positions,
-          readRuns(start, to, addend, runs),
-          output,
-          offset + start - from);
+      int runCount = readRunEnds(start, to, runs);
+      int firstRun = changes.getRank(start);
+      runValues.readLongs(firstRun, firstRun + runCount, addend, runs.values, 0);
+      ArrayKernels.fillRuns(runs.values, runs.positions, runCount, output, offset + start - from);
     }
   }
 
   @Override
   void readInts(int from, int to, int[] output, int offset) {
+    readInts(from, to, CodeMapper.IDENTITY, output, offset);
+  }
+
+  private void readInts(int from, int to, CodeMapper mapper, int[] output, int offset) {
     ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
     for (int start = from; start < to; start += SelectedRange.MAX_ROWS) {
-      ArrayKernels.fillRuns(
-          runs.values, runs.positions, readRuns(start, to, 0, runs), output, offset + start - from);
+      int runCount = readRunEnds(start, to, runs);
+      int firstRun = changes.getRank(start);
+      runValues.readInts(firstRun, firstRun + runCount, runs.targets, 0);
+      mapper.mapCodes(runs.targets, runCount);
+      ArrayKernels.fillRuns(runs.targets, runs.positions, runCount, output, offset + start - from);
     }
   }
 
-  /** Reads the values and ends of the runs of one batch, of which the first may be empty. */
-  private int readRuns(int from, int limit, long addend, ReadBuffers.Level runs) {
+  @Override
+  boolean repeatsStoredValues() {
+    return true;
+  }
+
+  @Override
+  void selectMappedInts(SelectedRange range, CodeMapper mapper, int[] output, int offset) {
+    if (range.count() == range.getLength()) {
+      readInts(range.from(), range.to(), mapper, output, offset);
+      return;
+    }
+    int[] values = ReadBuffers.get().ints;
+    readInts(range.from(), range.to(), mapper, values, 0);
+    BitmapKernels.compressValues(range, values, 0, output, offset);
+  }
+
+  /** Reads the ends of the runs of one batch, of which the first may be empty, and counts them. */
+  private int readRunEnds(int from, int limit, ReadBuffers.Level runs) {
     int to = Math.min(limit, from + SelectedRange.MAX_ROWS);
     int changeCount = changes.readPositions(from, to, runs.positions);
     runs.positions[changeCount] = to - from;
-    int firstRun = changes.getRank(from);
-    runValues.readLongs(firstRun, firstRun + changeCount + 1, addend, runs.values, 0);
     return changeCount + 1;
   }
 

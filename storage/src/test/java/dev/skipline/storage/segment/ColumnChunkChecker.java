@@ -1,5 +1,7 @@
 package dev.skipline.storage.segment;
 
+import dev.skipline.storage.encoding.KeyRange;
+import dev.skipline.storage.encoding.CodeMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -83,8 +85,33 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
     }
     if (chunk.getCodeCount() > 0) {
       int[] codes = new int[capacity];
-      checkRows(chunk.decodeCodes(codes, chunk.readCodes(pages, bitmap, codes)), rows);
+      checkRows(chunk.decodeCodes(codes, chunk.readCodes(pages, bitmap, CodeMapper.IDENTITY, codes)), rows);
     }
+    if (chunk.findKeyRange() instanceof KeyRange range) {
+      checkOffsets(chunk, range, pages, bitmap, rows);
+    }
+  }
+
+  /** The second mapper shows that each row is mapped exactly once. */
+  private void checkOffsets(
+      ColumnChunk chunk, KeyRange range, long pages, long[] bitmap, int[] rows) {
+    CodeMapper increment = (codes, count) -> IntStream.range(0, count).forEach(i -> codes[i]++);
+    int[] results = new int[rows.length + ColumnChunk.PAGE_ROWS];
+    CodeMapper mapper = chunk.createOffsetMapper(rows.length).andThen(increment);
+    int count = chunk.readCodes(pages, bitmap, mapper, results);
+    long[] keys = new long[count];
+    double[] doubles = new double[count];
+    boolean[] nulls = new boolean[count];
+    for (int i = 0; i < count; i++) {
+      nulls[i] = results[i] - 1 == range.maxOffset() + 1;
+      keys[i] = range.getKey(results[i] - 1);
+      doubles[i] = range.format() == null ? 0 : range.format().decodeKey(keys[i]);
+    }
+    checkRows(
+        range.format() == null
+            ? new LongVector(count, keys, nulls)
+            : new DoubleVector(count, doubles, nulls),
+        rows);
   }
 
   private void checkCodes(ColumnChunk chunk) {
@@ -207,7 +234,7 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
 
   private int[] drawRows() {
     SplittableRandom random = generator.getRandom();
-    int period = new int[] {1, 1, 2, 20, 400}[random.nextInt(5)];
+    int period = new int[] {1, 1, 2, 20, 80, 400}[random.nextInt(6)];
     boolean skipsNulls = random.nextInt(3) == 0;
     return IntStream.range(0, expected.size())
         .filter(row -> random.nextInt(period) == 0 && !(skipsNulls && expected.isNull(row)))

@@ -1,0 +1,191 @@
+package dev.skipline.engine.scan;
+
+import dev.skipline.core.vector.VectorBuilder;
+import static dev.skipline.engine.TestExpressions.FACTORY;
+import dev.skipline.storage.segment.Segment;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.TestRows;
+import dev.skipline.engine.TestExpressions;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.AggregateCall;
+import static dev.skipline.engine.TestRows.pickElement;
+import static dev.skipline.engine.TestExpressions.createDistinct;
+import static dev.skipline.engine.TestExpressions.createCall;
+import static dev.skipline.engine.TestExpressions.createAggregate;
+import static dev.skipline.engine.TestExpressions.addFilter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares aggregates of narrow offsets, and keys that are coded without decoding their columns,
+ * with row-wise evaluation. Ranges, formats and NULLs change from chunk to chunk.
+ */
+class NarrowScanTest extends ScanFixture {
+  private static final int CHUNK_ROWS = 9001;
+  private static final int CHUNK_COUNT = 8;
+  private static final Expression KEY = COLUMNS.get(1);
+  private static final Expression MEASURE = COLUMNS.get(2);
+  private static final Expression ZONE = COLUMNS.get(3);
+  private static final List<String> ZONES =
+      List.of("Europe/Dublin", "Asia/Kolkata", "America/New_York", "no such zone");
+
+  /** 2024-03-10, on which New York's offset changes. */
+  private static final long FIRST_MICROS = 1_710_028_800_000_000L;
+
+  private final Random random = new Random(1);
+
+  @Test
+  void aggregatesOfNarrowColumnsAreExact() throws IOException {
+    List<AggregateCall> all =
+        List.of(
+            createAggregate("sum", MEASURE),
+            createAggregate("max", MEASURE),
+            createAggregate("min", MEASURE),
+            createAggregate("count", ZONE),
+            createAggregate("sum", NUMBER),
+            createAggregate("min", NUMBER),
+            createAggregate("max", NUMBER),
+            addFilter(createAggregate("avg", MEASURE), createCall(">", KEY, 0)));
+    for (int keyCount : new int[] {1, 3, 16, 32, 33, 250, 600}) {
+      clearSegments();
+      addSegment(IntStream.range(0, CHUNK_COUNT).mapToObj(_ -> generateChunk(keyCount)).toList());
+      for (int minuteCount : new int[] {60, 20, 1}) {
+        Expression predicate = createCall("<", createCall("extract", "minute", TIME), minuteCount);
+        for (List<AggregateCall> aggregates : List.of(all, all.subList(0, 3), all.subList(2, 4))) {
+          checkGroups(predicate, new ScanOutput.Groups(List.of(KEY), aggregates));
+        }
+      }
+    }
+  }
+
+  /** Every row of the frequent key has the greatest offset that its lane or field can hold. */
+  @Test
+  void sumsDoNotOverflowAtLaneBoundaries() throws IOException {
+    for (int keyCount : new int[] {1, 2, 40}) {
+      List<Batch> batches = new ArrayList<>();
+      for (int bitCount : new int[] {16, 17, 18, 22, 23, 31, 32}) {
+        long max = (1L << bitCount) - (bitCount == 31 ? 2 : 1);
+        batches.add(
+            buildChunk(
+                List.of(
+                    row -> row < 3000 ? row : max - row % 2,
+                    row -> (long) (row < keyCount ? row : 0),
+                    row -> (row < 3000 ? row : max - row % 2) / 10.0)));
+      }
+      addSegment(batches);
+      checkGroups(
+          Expression.TRUE,
+          new ScanOutput.Groups(
+              List.of(KEY), List.of(createAggregate("sum", NUMBER), createAggregate("sum", MEASURE))));
+    }
+  }
+
+  @Test
+  void codedKeysEqualTheirValues() throws IOException {
+    addSegment(IntStream.range(0, 2 * CHUNK_COUNT).mapToObj(_ -> generateChunk(3)).toList());
+    Expression isLate = createCall(">=", TIME, "2024-03-10 05:00:00+00");
+    Expression bin = createCall("floor", createCall("/", MEASURE, 64));
+    Expression localTime = createCall("timezone", ZONE, TIME);
+    List<Expression> keys =
+        List.of(
+            isLate,
+            createCall(">", NUMBER, 100),
+            createCall("case", isLate, "current", "previous"),
+            createCall(
+                "case", createCall("<", MEASURE, 1), "low", createCall("<", NUMBER, 9), "few", "high"),
+            createCall(
+                "case",
+                isLate,
+                createCall("date_trunc", "hour", TIME),
+                createCall("date_trunc", "day", TIME)),
+            bin,
+            createCall("*", bin, 64),
+            FACTORY.createCast(createCall("ceil", createCall("/", MEASURE, -1000)), DataType.TEXT),
+            createCall("width_bucket", MEASURE, -5, 500, 30),
+            createCall("/", NUMBER, 1 << 22),
+            createCall("extract", "hour", localTime),
+            createCall("date_trunc", "day", localTime),
+            createCall("extract", "second", localTime));
+    // The unknown zone fails only the rows that this predicate removes.
+    Expression isKnownZone =
+        createCall("or", createCall("is_null", ZONE), createCall("<>", ZONE, ZONES.getLast()));
+    for (Expression key : keys) {
+      for (Expression predicate :
+          List.of(isKnownZone, createCall("and", isKnownZone, createCall("<", MEASURE, 3)))) {
+        checkGroups(
+            predicate,
+            new ScanOutput.Groups(
+                predicate.equals(isKnownZone) ? List.of(key) : List.of(key, KEY),
+                List.of(createAggregate("count"), createAggregate("sum", NUMBER))));
+      }
+    }
+  }
+
+  private Batch generateChunk(int keyCount) {
+    long first = new long[] {0, -70, 1L << 21, -(1L << 41)}[random.nextInt(4)];
+    long step = random.nextBoolean() ? 1 : 1000;
+    int span = 2 << random.nextInt(26);
+    int firstKey = random.nextInt(-3000, 3000);
+    int keySpan = 2 << random.nextInt(14);
+    double divisor = new double[] {1, 2, 10, 10, 10, 100, 100, 7}[random.nextInt(8)];
+    boolean isFloat = random.nextInt(4) == 0;
+    long firstMicros = FIRST_MICROS + random.nextInt(10) * 3_600_000_000L;
+    return buildChunk(
+        List.of(
+            addSpecialValue(_ -> first + step * random.nextInt(span), first),
+            _ -> (long) random.nextInt(keyCount),
+            addSpecialValue(
+                _ -> {
+                  double value = (firstKey + random.nextInt(keySpan)) / divisor;
+                  return isFloat ? (double) (float) value : value;
+                },
+                firstKey / divisor),
+            addSpecialValue(_ -> ZONES.get(random.nextInt(3)), ZONES.get(random.nextInt(12) / 11 * 3)),
+            _ -> firstMicros + 1000L * random.nextInt(3_600_000)));
+  }
+
+  /** Makes no, few or most rows NULL or {@code frequent}, which selects the encoding. */
+  private IntFunction<Object> addSpecialValue(IntFunction<Object> values, Object frequent) {
+    double share = new double[] {0, 0, 0.01, 0.5, 0.8, 0.97}[random.nextInt(6)];
+    Object special = random.nextBoolean() ? null : frequent;
+    return row -> random.nextDouble() < share ? special : values.apply(row);
+  }
+
+  private static Batch buildChunk(List<IntFunction<Object>> generators) {
+    List<Vector> columns = new ArrayList<>();
+    for (IntFunction<Object> generator : generators) {
+      columns.add(
+          VectorBuilder.buildVector(
+              TYPES.get(columns.size()), IntStream.range(0, CHUNK_ROWS).mapToObj(generator).toList()));
+    }
+    return new Batch(CHUNK_ROWS, columns);
+  }
+
+  private void checkGroups(Expression predicate, ScanOutput.Groups output) {
+    Aggregator expected = new Aggregator(output, TestRows.createBudget());
+    for (Batch chunk : chunks) {
+      Batch matching = filterRows(chunk, predicate);
+      expected.addInput(matching::getColumn, matching.rowCount());
+    }
+    assertSameRows(
+        mergeGroups(output, scanRepeatedly(predicate, output, true, 1)),
+        TestRows.listRows(expected.buildFinalBatches()),
+        output + " where " + predicate);
+  }
+}
