@@ -217,7 +217,10 @@ final class RandomAggregates {
     return new Key(
         "CASE WHEN start_time >= '%s' THEN 'current' ELSE 'previous' END"
             .formatted(
-                Instant.ofEpochMilli(boundaryMillis).toString().substring(0, 19).replace('T', ' ')));
+                Instant.ofEpochMilli(boundaryMillis)
+                    .toString()
+                    .substring(0, 19)
+                    .replace('T', ' ')));
   }
 
   private Key sampleLocalTime() {
@@ -234,7 +237,10 @@ final class RandomAggregates {
     List<Field> fields = table.listFields();
     Field attribute =
         clauses.sampleElement(
-            fields.stream().skip(1).filter(field -> field.usage() != Field.Usage.IDENTIFIER).toList());
+            fields.stream()
+                .skip(1)
+                .filter(field -> field.usage() != Field.Usage.IDENTIFIER)
+                .toList());
     // The subquery hides the names that both tables have.
     return new Key(
         "attribute",

@@ -57,7 +57,8 @@ public class BitPackingBenchmark extends Microbenchmark {
   @Benchmark
   public void selectInts() {
     UnpackKernels.selectInts(
-        packed, 0,
+        packed,
+        0,
         Math.min(width, UnpackKernels.MAX_INT_WIDTH),
         selectedHalf,
         0,

@@ -50,7 +50,7 @@ public class BlockKernelBenchmark extends Microbenchmark {
 
   @Benchmark
   public void spreadOverReplicas() {
-    DenseKernels.spreadOverReplicas(codes, ROW_COUNT, 8);
+    DenseKernels.spreadOverReplicas(codes, ROW_COUNT, 8, codes);
   }
 
   @Benchmark

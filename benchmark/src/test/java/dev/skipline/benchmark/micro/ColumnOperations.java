@@ -3,6 +3,7 @@ package dev.skipline.benchmark.micro;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
 import java.util.Arrays;
@@ -93,7 +94,7 @@ final class ColumnOperations {
           case DOUBLE -> reader.readDoubles(page, bitmap, doubles, null);
           default -> {
             if (reader.getCodeCount() > 0) {
-              reader.readCodes(page, bitmap, codes);
+              reader.readCodes(page, bitmap, CodeMapper.IDENTITY, codes);
             } else {
               int from = Long.numberOfTrailingZeros(page) * ColumnChunk.PAGE_ROWS;
               int to = Math.min(reader.getRowCount(), from + ColumnChunk.PAGE_ROWS);

@@ -1,12 +1,12 @@
 package dev.skipline.engine.dense;
 
-import dev.skipline.storage.io.BitPacker;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.storage.encoding.DecimalResiduals;
 import dev.skipline.storage.encoding.KeyRange;
+import dev.skipline.storage.io.BitPacker;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +134,9 @@ final class DecimalSums {
 
   /** Passes the sums of the words to the consumer. */
   void flushWords() {
-    for (int first = 0; slotRowCount > 0 && first < codeCount * replicaCount; first += replicaCount) {
+    for (int first = 0;
+        slotRowCount > 0 && first < codeCount * replicaCount;
+        first += replicaCount) {
       long rowCount = 0;
       long offsetSum = 0;
       long residualSum = 0;

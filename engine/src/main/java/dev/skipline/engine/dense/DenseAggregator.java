@@ -1,16 +1,14 @@
 package dev.skipline.engine.dense;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import static java.util.Objects.requireNonNull;
-import dev.skipline.storage.encoding.KeyRange;
+
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.StateType;
-import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import dev.skipline.storage.encoding.KeyRange;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,14 +1,11 @@
 package dev.skipline.engine.dense;
 
-import static java.util.Objects.requireNonNull;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import dev.skipline.storage.encoding.DecimalResiduals;
-import dev.skipline.storage.encoding.KeyRange;
 import com.google.common.math.IntMath;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.storage.encoding.KeyRange;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.Arrays;
 import java.util.List;

@@ -1,16 +1,14 @@
 package dev.skipline.engine.dense;
 
-import dev.skipline.core.type.SortKeys;
-import dev.skipline.storage.encoding.DoubleFormat;
-import java.util.Arrays;
-import static java.util.Objects.requireNonNull;
-import dev.skipline.storage.encoding.KeyRange;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.DoubleFormat;
+import dev.skipline.storage.encoding.KeyRange;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

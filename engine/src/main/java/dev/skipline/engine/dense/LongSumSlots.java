@@ -1,10 +1,11 @@
 package dev.skipline.engine.dense;
 
 import static java.util.Objects.requireNonNull;
-import dev.skipline.storage.encoding.KeyRange;
+
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.storage.encoding.KeyRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

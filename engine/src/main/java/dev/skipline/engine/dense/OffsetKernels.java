@@ -1,12 +1,11 @@
 package dev.skipline.engine.dense;
 
-import java.util.Arrays;
 import static dev.skipline.storage.encoding.Species.INTS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 
+import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
-import org.jspecify.annotations.Nullable;
 
 /** Aggregates the offsets of a {@link dev.skipline.storage.encoding.KeyRange} in 32-bit lanes. */
 final class OffsetKernels {
@@ -69,7 +68,8 @@ final class OffsetKernels {
         IntVector vector = IntVector.fromArray(INTS, lanes, code % PASS_CODE_COUNT * INT_LANES);
         int rowCount =
             vector.lanewise(VectorOperators.LSHR, COUNT_SHIFT).reduceLanes(VectorOperators.ADD);
-        sums[code] += (long) vector.and((1 << COUNT_SHIFT) - 1).reduceLanes(VectorOperators.ADD) << shift;
+        sums[code] +=
+            (long) vector.and((1 << COUNT_SHIFT) - 1).reduceLanes(VectorOperators.ADD) << shift;
         rowCounts[code] += rowCount;
         remaining -= rowCount;
       }
@@ -88,8 +88,7 @@ final class OffsetKernels {
     IntVector fourth = IntVector.zero(INTS);
     for (int i = from; i < to; i += INT_LANES) {
       IntVector rowCodes = IntVector.fromArray(INTS, codes, i);
-      IntVector fields =
-          IntVector.fromArray(INTS, values, i).or(1 << COUNT_SHIFT);
+      IntVector fields = IntVector.fromArray(INTS, values, i).or(1 << COUNT_SHIFT);
       first = first.add(fields, rowCodes.eq(firstCode));
       second = second.add(fields, rowCodes.eq(firstCode + 1));
       third = third.add(fields, rowCodes.eq(firstCode + 2));

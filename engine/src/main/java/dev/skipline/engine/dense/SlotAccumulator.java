@@ -1,11 +1,11 @@
 package dev.skipline.engine.dense;
 
-import dev.skipline.storage.encoding.KeyRange;
 import com.google.common.math.IntMath;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.KeyRange;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;

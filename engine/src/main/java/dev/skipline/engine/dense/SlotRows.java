@@ -1,11 +1,11 @@
 package dev.skipline.engine.dense;
 
 import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
-import java.util.Arrays;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 
 import dev.skipline.engine.vector.DenseKernels;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The codes of one block of rows, and what the accumulators derive from them, computed once. */

@@ -1,9 +1,9 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.engine.dense.SlotArgument;
-import dev.skipline.storage.encoding.KeyRange;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.dense.SlotArgument;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,13 +1,13 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.task.Cancellation;
-import dev.skipline.core.expression.ExpressionEvaluator;
-import dev.skipline.core.error.SqlException;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;

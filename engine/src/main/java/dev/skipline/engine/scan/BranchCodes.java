@@ -28,7 +28,9 @@ final class BranchCodes implements CodedValues {
   private final Vector results;
   private final List<CodedValues> uniformResults = new ArrayList<>();
 
-  /** For each condition, the rows of {@link #evaluatedPages} that match neither it nor an earlier. */
+  /**
+   * For each condition, the rows of {@link #evaluatedPages} that match neither it nor an earlier.
+   */
   private final List<RowSelection> unmatchedRows = new ArrayList<>();
 
   private final RowSelection matches = new RowSelection();

@@ -1,18 +1,18 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.engine.dense.DenseAggregator;
-import java.util.Collections;
-import dev.skipline.core.type.DataType;
-import dev.skipline.core.filter.Domain;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.type.DataType;
 import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.dense.DenseAggregator;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.filter.BucketWidthFinder;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.filter.BucketWidthFinder;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.ScratchArrays;

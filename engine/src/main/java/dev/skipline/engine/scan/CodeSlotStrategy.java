@@ -20,7 +20,11 @@ final class CodeSlotStrategy implements AggregationStrategy {
   /** Whether the slots took every block of the last pass. */
   private boolean holdsWholePass;
 
-  CodeSlotStrategy(Aggregator aggregator, GroupAssigner groups, RecordedCombinations combinations, AccumulatorStrategy fallback) {
+  CodeSlotStrategy(
+      Aggregator aggregator,
+      GroupAssigner groups,
+      RecordedCombinations combinations,
+      AccumulatorStrategy fallback) {
     this.combinations = combinations;
     inputCount = aggregator.getInputs().size();
     this.groups = groups;

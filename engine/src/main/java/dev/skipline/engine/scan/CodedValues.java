@@ -1,10 +1,10 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.CodeSet;
 import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;

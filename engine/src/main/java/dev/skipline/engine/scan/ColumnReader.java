@@ -1,7 +1,5 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.CodeMapper;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
@@ -12,10 +10,12 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 

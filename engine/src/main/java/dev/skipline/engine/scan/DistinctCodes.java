@@ -1,12 +1,11 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.CodeMapper;
-import dev.skipline.storage.encoding.ArrayKernels;
-import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.encoding.CodeMapper;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
@@ -75,7 +74,8 @@ final class DistinctCodes implements CodedValues {
               && text.ends()[entry] == text.ends()[entry - 1];
       case DoubleVector doubles ->
           Double.compare(doubles.values()[entry], doubles.values()[entry - 1]) == 0;
-      default -> ((LongVector) entries).values()[entry] == ((LongVector) entries).values()[entry - 1];
+      default ->
+          ((LongVector) entries).values()[entry] == ((LongVector) entries).values()[entry - 1];
     };
   }
 

@@ -31,7 +31,9 @@ final class ExpressionOperands {
     if (countNodes(expression) <= MAX_NODE_COUNT) {
       addOperands(expression, collectInputs(expression, new HashSet<>()).size(), operands);
     }
-    return operands.size() <= MAX_OPERAND_COUNT && !operands.contains(expression) ? operands : List.of();
+    return operands.size() <= MAX_OPERAND_COUNT && !operands.contains(expression)
+        ? operands
+        : List.of();
   }
 
   /** Whether evaluating {@code expression} for a row takes longer than a lookup by code. */

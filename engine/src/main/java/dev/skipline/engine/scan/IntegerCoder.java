@@ -1,9 +1,9 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.CodeMapper;
 import com.google.common.math.LongMath;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.List;
 import java.util.OptionalLong;
@@ -58,11 +58,11 @@ final class IntegerCoder {
 
     @Override
     public void readCodes(RowBlock block, int[] codes) {
-    readCodes(block, CodeMapper.IDENTITY, codes);
-  }
+      readCodes(block, CodeMapper.IDENTITY, codes);
+    }
 
-  @Override
-  public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
+    @Override
+    public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
       CodeMapper shift = this::addOffset;
       source.readCodes(block, offset == 0 ? mapper : shift.andThen(mapper), codes);
     }

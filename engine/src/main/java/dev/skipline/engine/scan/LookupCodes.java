@@ -1,7 +1,5 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.CodeMapper;
-import dev.skipline.storage.encoding.ArrayKernels;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
@@ -10,6 +8,7 @@ import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.join.KeyLookup;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.CodeMapper;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package dev.skipline.engine.scan;
 
-import java.util.Arrays;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.storage.encoding.BitmapKernels;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Selected rows of a chunk, usually few enough for their decoded columns to stay in the cache. */

@@ -1,14 +1,13 @@
 package dev.skipline.engine.scan;
 
-import java.util.function.LongBinaryOperator;
-import dev.skipline.storage.encoding.ArrayKernels;
-import dev.skipline.storage.encoding.KeyRange;
-import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.BucketWidthFinder;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.encoding.ArrayKernels;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.encoding.KeyRange;
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +72,8 @@ final class TimeCoder {
         int divisor = (int) (width / range.step());
         column.readOffsets(
             block,
-            (offsets, offsetCount) -> ArrayKernels.divideInts(offsets, offsetCount, addend, divisor),
+            (offsets, offsetCount) ->
+                ArrayKernels.divideInts(offsets, offsetCount, addend, divisor),
             codes);
         return;
       }

@@ -1,10 +1,5 @@
 package dev.skipline.engine.scan;
 
-import java.util.Objects;
-import java.util.Set;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
@@ -12,11 +7,16 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.BucketWidthFinder;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.Vector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,10 +57,13 @@ final class TimeOperands {
   static @Nullable TimeOperands create(
       Expression expression, List<ChunkExpression> operands, ChunkReader reader) {
     List<ColumnReference> times =
-        Expressions.collectColumns(expression).stream().filter(ChunkExpression::isTimestamp).toList();
+        Expressions.collectColumns(expression).stream()
+            .filter(ChunkExpression::isTimestamp)
+            .toList();
     IntList indexes = new IntArrayList();
     for (int index = 0; times.size() == 1 && index < operands.size(); index++) {
-      Set<ColumnReference> columns = Expressions.collectColumns(operands.get(index).getExpression());
+      Set<ColumnReference> columns =
+          Expressions.collectColumns(operands.get(index).getExpression());
       if (!columns.contains(times.getFirst())) {
         indexes.add(index);
       } else if (columns.size() > 1) {
@@ -78,7 +81,8 @@ final class TimeOperands {
   }
 
   /**
-   * Returns the codes of {@link #getOperands} in the current chunk, with null for one that has none.
+   * Returns the codes of {@link #getOperands} in the current chunk, with null for one that has
+   * none.
    *
    * @param operandCodes those of the operands from which this object was created
    */

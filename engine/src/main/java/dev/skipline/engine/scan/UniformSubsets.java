@@ -20,7 +20,11 @@ final class UniformSubsets {
 
   /** Visits subsets of {@code selection}, and returns the other rows: it or its scratch. */
   static RowSelection extractSubsets(
-      CodedValues key, RowSelection selection, int rowCount, boolean separatesFrequentCode, Visitor visitor) {
+      CodedValues key,
+      RowSelection selection,
+      int rowCount,
+      boolean separatesFrequentCode,
+      Visitor visitor) {
     if (rowCount < MIN_ROW_COUNT) {
       return selection;
     }

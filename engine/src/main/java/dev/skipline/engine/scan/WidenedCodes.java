@@ -1,23 +1,21 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.CodeMapper;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import java.util.Objects;
-import dev.skipline.core.type.DataType;
-import dev.skipline.core.vector.DoubleVector;
-import dev.skipline.storage.encoding.DoubleFormat;
-import dev.skipline.storage.encoding.ColumnChunk;
-import dev.skipline.storage.encoding.ArrayKernels;
-import dev.skipline.storage.encoding.KeyRange;
+
 import com.google.common.math.LongMath;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Integers;
-import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
-import java.util.List;
-import java.util.OptionalLong;
+import dev.skipline.storage.encoding.ArrayKernels;
+import dev.skipline.storage.encoding.CodeMapper;
+import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.encoding.DoubleFormat;
+import dev.skipline.storage.encoding.KeyRange;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes for a range of {@link KeyRange keys} that contains those of all chunks so far, so that an
@@ -62,7 +60,9 @@ final class WidenedCodes implements CodedValues {
     if (keys == null
         || (keys.format() != null && !keys.hasDecimals())
         || (requiresShift
-            && (chunk.getNullCount() > 0 || keys.step() != 1 || keys.maxOffset() + 1 != codeCount))) {
+            && (chunk.getNullCount() > 0
+                || keys.step() != 1
+                || keys.maxOffset() + 1 != codeCount))) {
       return false;
     }
     if (!Objects.equals(format, keys.format())) {
@@ -93,7 +93,8 @@ final class WidenedCodes implements CodedValues {
     // A range does not grow across zero, where divisions and logarithms fail.
     long newFirst =
         min < first
-            ? Math.max(min >= 0 ? Math.min(min, 1) : ~maxKey, LongMath.saturatedSubtract(min, margin))
+            ? Math.max(
+                min >= 0 ? Math.min(min, 1) : ~maxKey, LongMath.saturatedSubtract(min, margin))
             : min;
     long newLast =
         max > last ? Math.min(max >= 0 ? maxKey : -1, LongMath.saturatedAdd(max, margin)) : max;

@@ -1,32 +1,22 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.vector.VectorBuilder;
 import static dev.skipline.engine.TestExpressions.FACTORY;
-import dev.skipline.storage.segment.Segment;
-import dev.skipline.engine.vector.Vectors;
-import dev.skipline.engine.plan.SortKey;
-import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.aggregate.Aggregator;
-import dev.skipline.engine.TestRows;
-import dev.skipline.engine.TestExpressions;
-import dev.skipline.core.vector.Vector;
-import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.core.type.DataType;
-import dev.skipline.core.memory.MemoryBudget;
-import dev.skipline.core.filter.FilterTranslator;
-import dev.skipline.core.expression.ExpressionEvaluator;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.AggregateCall;
-import static dev.skipline.engine.TestRows.pickElement;
-import static dev.skipline.engine.TestExpressions.createDistinct;
-import static dev.skipline.engine.TestExpressions.createCall;
-import static dev.skipline.engine.TestExpressions.createAggregate;
 import static dev.skipline.engine.TestExpressions.addFilter;
+import static dev.skipline.engine.TestExpressions.createAggregate;
+import static dev.skipline.engine.TestExpressions.createCall;
+
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.TestRows;
+import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.plan.ScanOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -92,7 +82,8 @@ class NarrowScanTest extends ScanFixture {
       checkGroups(
           Expression.TRUE,
           new ScanOutput.Groups(
-              List.of(KEY), List.of(createAggregate("sum", NUMBER), createAggregate("sum", MEASURE))));
+              List.of(KEY),
+              List.of(createAggregate("sum", NUMBER), createAggregate("sum", MEASURE))));
     }
   }
 
@@ -108,7 +99,12 @@ class NarrowScanTest extends ScanFixture {
             createCall(">", NUMBER, 100),
             createCall("case", isLate, "current", "previous"),
             createCall(
-                "case", createCall("<", MEASURE, 1), "low", createCall("<", NUMBER, 9), "few", "high"),
+                "case",
+                createCall("<", MEASURE, 1),
+                "low",
+                createCall("<", NUMBER, 9),
+                "few",
+                "high"),
             createCall(
                 "case",
                 isLate,
@@ -156,7 +152,8 @@ class NarrowScanTest extends ScanFixture {
                   return isFloat ? (double) (float) value : value;
                 },
                 firstKey / divisor),
-            addSpecialValue(_ -> ZONES.get(random.nextInt(3)), ZONES.get(random.nextInt(12) / 11 * 3)),
+            addSpecialValue(
+                _ -> ZONES.get(random.nextInt(3)), ZONES.get(random.nextInt(12) / 11 * 3)),
             _ -> firstMicros + 1000L * random.nextInt(3_600_000)));
   }
 
@@ -172,7 +169,8 @@ class NarrowScanTest extends ScanFixture {
     for (IntFunction<Object> generator : generators) {
       columns.add(
           VectorBuilder.buildVector(
-              TYPES.get(columns.size()), IntStream.range(0, CHUNK_ROWS).mapToObj(generator).toList()));
+              TYPES.get(columns.size()),
+              IntStream.range(0, CHUNK_ROWS).mapToObj(generator).toList()));
     }
     return new Batch(CHUNK_ROWS, columns);
   }

@@ -1,18 +1,17 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.vector.Vector;
-import dev.skipline.core.expression.ExpressionEvaluator;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multisets;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.exchange.TestMerges;
@@ -31,6 +30,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,12 +1,12 @@
 package dev.skipline.storage.encoding;
 
-import jdk.incubator.vector.FloatVector;
 import static dev.skipline.storage.encoding.Species.INTS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
 
 import java.util.Arrays;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;

@@ -144,8 +144,8 @@ public final class BitmapKernels {
   }
 
   /**
-   * Writes {@code addend} plus each of {@code count} unsigned bytes to {@code output[offset..]}.
-   * It reads and writes whole vectors, at least one.
+   * Writes {@code addend} plus each of {@code count} unsigned bytes to {@code output[offset..]}. It
+   * reads and writes whole vectors, at least one.
    */
   static void widenBytes(byte[] bytes, int from, int count, int addend, int[] output, int offset) {
     int i = 0;
@@ -411,7 +411,8 @@ public final class BitmapKernels {
   }
 
   /** Copies the selected values of {@code range}, which starts at {@code values[from]}. */
-  static void compressValues(SelectedRange range, int[] values, int from, int[] output, int offset) {
+  static void compressValues(
+      SelectedRange range, int[] values, int from, int[] output, int offset) {
     int next = offset;
     for (int word = 0, wordCount = range.getWordCount(); word < wordCount; word++) {
       long bits = range.words()[range.firstWord() + word];

@@ -1,12 +1,12 @@
 package dev.skipline.storage.encoding;
 
-import org.jspecify.annotations.Nullable;
 import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.io.LittleEndian;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A base and a bit width for each 128 values, for sorted and locally clustered data.
@@ -54,14 +54,18 @@ final class BlockedSequence extends LongSequence {
     for (int i = from; i < to; ) {
       int firstBlock = indexes[i] / BLOCK_LENGTH;
       int endBlock =
-          Math.min(indexes[to - 1] / BLOCK_LENGTH + 1, firstBlock + SelectedRange.MAX_ROWS / BLOCK_LENGTH);
+          Math.min(
+              indexes[to - 1] / BLOCK_LENGTH + 1,
+              firstBlock + SelectedRange.MAX_ROWS / BLOCK_LENGTH);
       readBlockHeaders(firstBlock, endBlock, buffers);
       for (; i < to && indexes[i] < endBlock * BLOCK_LENGTH; i++) {
         int block = indexes[i] / BLOCK_LENGTH - firstBlock;
         int sums = getWidthSums(buffers.blockWidthSums, block);
         int index = indexes[i] % BLOCK_LENGTH;
         int start = getBlockOffset(sums);
-        int origin = data.loadBytes(start + index * getWidth(sums) / Byte.SIZE, getEndOffset(sums, index + 1));
+        int origin =
+            data.loadBytes(
+                start + index * getWidth(sums) / Byte.SIZE, getEndOffset(sums, index + 1));
         output[offset + i - from] =
             buffers.blockBases[block]
                 + addend
@@ -143,7 +147,8 @@ final class BlockedSequence extends LongSequence {
       int origin =
           data.loadBytes(
               getBlockOffset(getWidthSums(buffers.blockWidthSums, 0)),
-              getEndOffset(getWidthSums(buffers.blockWidthSums, last), length - last * BLOCK_LENGTH));
+              getEndOffset(
+                  getWidthSums(buffers.blockWidthSums, last), length - last * BLOCK_LENGTH));
       for (int block = 0; block <= last; block++) {
         int sums = getWidthSums(buffers.blockWidthSums, block);
         unpacker.unpackBlock(

@@ -2,7 +2,8 @@ package dev.skipline.storage.encoding;
 
 /**
  * A function of codes. A reader applies it before it expands runs or a frequent code to rows, so it
- * may get any code of the chunk, including one that no selected row has. It must read no sequence in bulk, because the reader's buffers are in use.
+ * may get any code of the chunk, including one that no selected row has. It must read no sequence
+ * in bulk, because the reader's buffers are in use.
  */
 public interface CodeMapper {
   CodeMapper IDENTITY = (_, _) -> {};

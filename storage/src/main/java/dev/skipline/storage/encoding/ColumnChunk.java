@@ -125,8 +125,9 @@ public interface ColumnChunk {
   }
 
   /**
-   * Returns a mapper of the codes of {@code rowCount} rows to their offsets in {@link #findKeyRange}. A chunk with such a
-   * range supports {@code readCodes} even if its codes are not dense.
+   * Returns a mapper of the codes of {@code rowCount} rows to their offsets in {@link
+   * #findKeyRange}. A chunk with such a range supports {@code readCodes} even if its codes are not
+   * dense.
    */
   default CodeMapper createOffsetMapper(int rowCount) {
     throw new UnsupportedOperationException("the chunk has no key range");

@@ -1,16 +1,16 @@
 package dev.skipline.storage.encoding;
 
-import static dev.skipline.storage.encoding.DoubleFormat.ROUNDING_BIAS_BITS;
 import static dev.skipline.storage.encoding.DoubleFormat.ROUNDING_BIAS;
-import static dev.skipline.storage.encoding.Species.LONGS;
-import jdk.incubator.vector.LongVector;
+import static dev.skipline.storage.encoding.DoubleFormat.ROUNDING_BIAS_BITS;
 import static dev.skipline.storage.encoding.Species.DOUBLES;
 import static dev.skipline.storage.encoding.Species.HALF_INTS;
+import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
 import static java.util.Objects.requireNonNull;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +108,8 @@ public record DecimalResiduals(KeyRange range, DoubleFormat format, double unit,
       if (droppedBits != 0) {
         values = DoubleFormat.roundQuotients(values, droppedBits);
       }
-      LongVector biased = values.fma(negatedDivisors, keys).fma(scales, biases).reinterpretAsLongs();
+      LongVector biased =
+          values.fma(negatedDivisors, keys).fma(scales, biases).reinterpretAsLongs();
       if (output != null) {
         ((IntVector) biased.convertShape(VectorOperators.L2I, HALF_INTS, 0)).intoArray(output, i);
       } else if (words != null) {

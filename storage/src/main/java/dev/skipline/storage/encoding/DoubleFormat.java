@@ -1,9 +1,8 @@
 package dev.skipline.storage.encoding;
 
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.DoubleVector;
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.storage.io.Corruption;
+import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 

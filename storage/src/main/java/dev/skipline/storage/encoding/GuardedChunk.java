@@ -1,11 +1,11 @@
 package dev.skipline.storage.encoding;
 
-import java.util.Optional;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

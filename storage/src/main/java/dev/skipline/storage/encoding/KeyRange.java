@@ -1,8 +1,5 @@
 package dev.skipline.storage.encoding;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.skipline.core.type.SortKeys;
 import org.jspecify.annotations.Nullable;
 
 /**

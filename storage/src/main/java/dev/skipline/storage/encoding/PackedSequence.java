@@ -1,8 +1,8 @@
 package dev.skipline.storage.encoding;
 
-import dev.skipline.storage.io.LittleEndian;
 import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ChecksummedFile;
+import dev.skipline.storage.io.LittleEndian;
 import java.util.Arrays;
 
 /** Frame of reference: differences from one base at one bit width. Width 0 is a constant. */
@@ -22,7 +22,11 @@ final class PackedSequence extends LongSequence {
   private final long base;
 
   PackedSequence(ChecksummedFile file, int dataOffset, int length, int width, long base) {
-    this(new VerifiedRange(file, dataOffset, (int) BitPacker.countBytes(length, width)), 0, width, base);
+    this(
+        new VerifiedRange(file, dataOffset, (int) BitPacker.countBytes(length, width)),
+        0,
+        width,
+        base);
   }
 
   PackedSequence(VerifiedRange data, int dataStart, int width, long base) {
@@ -102,7 +106,9 @@ final class PackedSequence extends LongSequence {
       for (; i < to && indexes[i] * width <= lastBit; i++) {
         int bit = indexes[i] * width;
         output[offset + i - from] =
-            base + addend + ((LittleEndian.getLong(bytes, origin + (bit >>> 3)) >>> (bit & 7)) & mask);
+            base
+                + addend
+                + ((LittleEndian.getLong(bytes, origin + (bit >>> 3)) >>> (bit & 7)) & mask);
       }
     }
   }
@@ -196,7 +202,14 @@ final class PackedSequence extends LongSequence {
         long low = Math.max(base, codes.getLow(range)) - base;
         long high = Math.min(maximum, codes.getHigh(range)) - base;
         UnpackKernels.markRange(
-            data.getBytes(), position, width, low, high, bitmap, word, Math.ceilDiv(count, Long.SIZE));
+            data.getBytes(),
+            position,
+            width,
+            low,
+            high,
+            bitmap,
+            word,
+            Math.ceilDiv(count, Long.SIZE));
       }
     }
   }

@@ -1,8 +1,8 @@
 package dev.skipline.storage.encoding;
 
-import java.util.Arrays;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ChecksummedFile;
+import java.util.Arrays;
 import java.util.OptionalLong;
 
 /**

@@ -4,7 +4,6 @@ import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ByteSink;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.LittleEndian;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -155,8 +154,14 @@ final class PositionSet {
     int firstGroup = from / GROUP_LENGTH;
     int endGroup = Math.ceilDiv(to, GROUP_LENGTH);
     int origin = data.loadBytes(firstGroup * Short.BYTES, (endGroup + 1) * Short.BYTES);
-    int start = isBitmap ? firstGroup * GROUP_LENGTH / Byte.SIZE : getGroupRank(data.getBytes(), origin, firstGroup);
-    int end = isBitmap ? Math.ceilDiv(to, Long.SIZE) * Long.BYTES : getGroupRank(data.getBytes(), origin, endGroup);
+    int start =
+        isBitmap
+            ? firstGroup * GROUP_LENGTH / Byte.SIZE
+            : getGroupRank(data.getBytes(), origin, firstGroup);
+    int end =
+        isBitmap
+            ? Math.ceilDiv(to, Long.SIZE) * Long.BYTES
+            : getGroupRank(data.getBytes(), origin, endGroup);
     return data.loadBytes(membersOffset + start, membersOffset + end);
   }
 
@@ -173,10 +178,13 @@ final class PositionSet {
 
   /**
    * Writes the members from {@code from} to {@code to} (exclusive), less {@code from}, to {@code
-   * output} and returns their count. The range is not empty and at most {@link SelectedRange#MAX_ROWS} long.
+   * output} and returns their count. The range is not empty and at most {@link
+   * SelectedRange#MAX_ROWS} long.
    */
   int readPositions(int from, int to, int[] output) {
-    return isBitmap ? readBitmapPositions(from, to, output) : readListedPositions(from, to, from, output);
+    return isBitmap
+        ? readBitmapPositions(from, to, output)
+        : readListedPositions(from, to, from, output);
   }
 
   /**

@@ -14,6 +14,7 @@ public final class Species {
   public static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
 
   public static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
+
   /** As many ints as {@link #LONGS} has lanes. */
   static final VectorSpecies<Integer> HALF_INTS =
       VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(int.class);

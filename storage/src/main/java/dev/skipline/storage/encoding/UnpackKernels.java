@@ -31,8 +31,8 @@ import jdk.incubator.vector.VectorMask;
  * boundary, so its permutation and shifts are the same throughout a loop. No vector is passed to
  * another method, because it would be boxed whenever that method is not inlined.
  *
- * <p>The packed input starts at {@code packedOffset}, and is followed by {@link
- * #PADDING_BYTES} of any content.
+ * <p>The packed input starts at {@code packedOffset}, and is followed by {@link #PADDING_BYTES} of
+ * any content.
  */
 public final class UnpackKernels {
   /** Filters round the count up to 64 values, and the last load reads a whole vector. */
@@ -56,7 +56,9 @@ public final class UnpackKernels {
 
   private UnpackKernels() {}
 
-  /** Writes {@code base} plus each of {@code count} values of a positive width to {@code output}. */
+  /**
+   * Writes {@code base} plus each of {@code count} values of a positive width to {@code output}.
+   */
   public static void unpackInts(
       byte[] packed,
       int packedOffset,
@@ -133,9 +135,9 @@ public final class UnpackKernels {
   }
 
   /**
-   * Like {@link #unpackInts}, for a width of at most {@link #MAX_INT_WIDTH} and only the values whose bit is set in {@code wordCount} words from
-   * {@code firstWord}. One more vector of {@code output} may change. Requires {@link
-   * Species#HAS_COMPRESS}.
+   * Like {@link #unpackInts}, for a width of at most {@link #MAX_INT_WIDTH} and only the values
+   * whose bit is set in {@code wordCount} words from {@code firstWord}. One more vector of {@code
+   * output} may change. Requires {@link Species#HAS_COMPRESS}.
    */
   public static void selectInts(
       byte[] packed,
@@ -212,7 +214,14 @@ public final class UnpackKernels {
    * unsigned bounds {@code low} and {@code high}, which must fit the positive {@code width}.
    */
   public static void markRange(
-      byte[] packed, int packedOffset, int width, long low, long high, long[] bitmap, int firstWord, int wordCount) {
+      byte[] packed,
+      int packedOffset,
+      int width,
+      long low,
+      long high,
+      long[] bitmap,
+      int firstWord,
+      int wordCount) {
     // A value matches if value - low <= high - low, unsigned. Adding the sign bit makes that
     // signed.
     long bias = (low << -width) + Long.MIN_VALUE;
@@ -224,7 +233,8 @@ public final class UnpackKernels {
       }
     } else if (width <= 10 || width == 12 || width == Short.SIZE) {
       markShortRange(
-          packed, packedOffset,
+          packed,
+          packedOffset,
           width,
           (short) (bias >>> 48),
           (short) (limit >>> 48),
@@ -233,14 +243,22 @@ public final class UnpackKernels {
           wordCount);
     } else if (width <= MAX_INT_WIDTH || width == 28 || width == Integer.SIZE) {
       markIntRange(
-          packed, packedOffset, width, (int) (bias >>> 32), (int) (limit >>> 32), bitmap, firstWord, wordCount);
+          packed,
+          packedOffset,
+          width,
+          (int) (bias >>> 32),
+          (int) (limit >>> 32),
+          bitmap,
+          firstWord,
+          wordCount);
     } else {
       markLongRange(packed, packedOffset, width, bias, limit, bitmap, firstWord, wordCount);
     }
   }
 
   private static void markShortRange(
-      byte[] packed, int packedOffset,
+      byte[] packed,
+      int packedOffset,
       int width,
       short bias,
       short limit,
@@ -256,8 +274,7 @@ public final class UnpackKernels {
     for (int word = 0; word < wordCount; word++) {
       long outside = 0;
       for (int lane = 0; lane < Long.SIZE; lane += SHORT_LANES, position += stride) {
-        ByteVector bytes =
-            ByteVector.fromArray(BYTES, packed, position);
+        ByteVector bytes = ByteVector.fromArray(BYTES, packed, position);
         outside |=
             permutation
                     .selectFrom(bytes)
@@ -273,7 +290,14 @@ public final class UnpackKernels {
   }
 
   private static void markIntRange(
-      byte[] packed, int packedOffset, int width, int bias, int limit, long[] bitmap, int firstWord, int wordCount) {
+      byte[] packed,
+      int packedOffset,
+      int width,
+      int bias,
+      int limit,
+      long[] bitmap,
+      int firstWord,
+      int wordCount) {
     ByteVector permutation =
         ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
@@ -301,7 +325,8 @@ public final class UnpackKernels {
   }
 
   private static void markLongRange(
-      byte[] packed, int packedOffset,
+      byte[] packed,
+      int packedOffset,
       int width,
       long bias,
       long limit,

@@ -21,7 +21,8 @@ class DecimalResidualsTest {
       long[] keys = random.longs(VALUE_COUNT, -limit, limit).toArray();
       double[] values = new double[VALUE_COUNT];
       format.decodeKeys(keys, VALUE_COUNT, values);
-      assertThat(Arrays.mismatch(values, Arrays.stream(keys).mapToDouble(format::decodeKey).toArray()))
+      assertThat(
+              Arrays.mismatch(values, Arrays.stream(keys).mapToDouble(format::decodeKey).toArray()))
           .as("first wrong index at %s and scale %d", format, format.scale())
           .isEqualTo(-1);
     }

@@ -1,7 +1,5 @@
 package dev.skipline.storage.segment;
 
-import dev.skipline.storage.encoding.KeyRange;
-import dev.skipline.storage.encoding.CodeMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -11,8 +9,10 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.RandomColumns;
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.CodeSet;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.encoding.KeyRange;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
@@ -85,7 +85,9 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
     }
     if (chunk.getCodeCount() > 0) {
       int[] codes = new int[capacity];
-      checkRows(chunk.decodeCodes(codes, chunk.readCodes(pages, bitmap, CodeMapper.IDENTITY, codes)), rows);
+      checkRows(
+          chunk.decodeCodes(codes, chunk.readCodes(pages, bitmap, CodeMapper.IDENTITY, codes)),
+          rows);
     }
     if (chunk.findKeyRange() instanceof KeyRange range) {
       checkOffsets(chunk, range, pages, bitmap, rows);

@@ -38,7 +38,9 @@ class InterleavedReadTest {
     SegmentWriter.writeSegment(path, columns, List.of(new Batch(ColumnChunk.MAX_ROWS, vectors)));
     try (Segment segment = Segment.open(path)) {
       List<ColumnChunk> chunks =
-          columns.stream().map(column -> segment.openColumn(0, column.id(), column.type())).toList();
+          columns.stream()
+              .map(column -> segment.openColumn(0, column.id(), column.type()))
+              .toList();
       checkInTurn(chunks, vectors);
       CompletableFuture.runAsync(() -> checkInTurn(chunks, vectors)).join();
     }
