@@ -22,10 +22,8 @@ final class PositionSet {
   private final int memberCount;
   private final int membersOffset;
   private final boolean isBitmap;
-  private final int length;
 
   PositionSet(ChecksummedFile file, ByteCursor descriptor, int length) {
-    this.length = length;
     memberCount = descriptor.readVarInt(length - 1);
     membersOffset = countRanks(length) * Short.BYTES;
     isBitmap = usesBitmap(memberCount, length);

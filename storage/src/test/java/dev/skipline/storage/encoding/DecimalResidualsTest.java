@@ -38,7 +38,8 @@ class DecimalResidualsTest {
       KeyRange range =
           new KeyRange(
               step * random.nextLong(-limit, limit), step, 1 << random.nextInt(21), format);
-      if (DecimalResiduals.of(range) instanceof DecimalResiduals residuals) {
+      DecimalResiduals residuals = DecimalResiduals.of(range);
+      if (residuals != null) {
         checkResiduals(residuals);
         checkedCount++;
       }

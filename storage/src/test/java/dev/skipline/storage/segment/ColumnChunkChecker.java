@@ -89,7 +89,8 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
           chunk.decodeCodes(codes, chunk.readCodes(pages, bitmap, CodeMapper.IDENTITY, codes)),
           rows);
     }
-    if (chunk.findKeyRange() instanceof KeyRange range) {
+    KeyRange range = chunk.findKeyRange();
+    if (range != null) {
       checkOffsets(chunk, range, pages, bitmap, rows);
     }
   }
