@@ -1,5 +1,6 @@
 package dev.skipline.benchmark.micro;
 
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Vector;
@@ -69,7 +70,7 @@ final class ColumnOperations {
       pages +=
           openChunk(chunk)
               .retainPossibleSuperstrings(
-                  substring, selectAllRows(segment.getRowCount(chunk), bitmap), bitmap);
+                  RequiredBytes.of(substring), selectAllRows(segment.getRowCount(chunk), bitmap), bitmap);
     }
     return pages;
   }

@@ -333,7 +333,8 @@ public final class FilterTranslator {
   }
 
   private @Nullable Filter narrowRegex(Call call) {
-    byte[] prefix = TextPreimages.findRequiredLiterals(call).prefix();
+    TextSearch search = TextSearch.match(call);
+    byte[] prefix = search == null ? new byte[0] : search.regex().findPrefix();
     Filter narrowed =
         prefix.length == 0
             ? null

@@ -7,7 +7,6 @@ import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.function.LikePattern;
 import dev.skipline.core.regex.Regex;
-import dev.skipline.core.regex.RegexLiterals;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
@@ -88,26 +87,6 @@ public final class TextPreimages {
         Domain.reduceDomains(
             texts.stream().map(text -> findCaseVariants(text.getBytes(UTF_8), false)).toList(),
             Domain::union);
-  }
-
-  /** Returns what the first argument of {@code test} must contain for that to be TRUE. */
-  public static RegexLiterals findRequiredLiterals(Call test) {
-    if (test.arguments().size() == 2
-        && test.arguments().get(1) instanceof Constant(String pattern, _)) {
-      try {
-        if (test.function().equals("like")) {
-          LikePattern like = new LikePattern(pattern, false);
-          return new RegexLiterals(like.getPrefix(), like.getLongestLiteral());
-        }
-        if (test.function().equals("~")) {
-          return new Regex(pattern, "").findLiterals();
-        }
-      } catch (SqlException _) {
-        // An invalid pattern fails when a row reaches it.
-        Cancellation.checkCurrent();
-      }
-    }
-    return new RegexLiterals(new byte[0], new byte[0]);
   }
 
   private static boolean isLetter(byte character) {

@@ -1,5 +1,6 @@
 package dev.skipline.core.function;
 
+import dev.skipline.core.regex.Regex;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -110,10 +111,24 @@ public final class LikePattern {
     return literalLengths[0] == Arrays.stream(segments).mapToInt(segment -> segment.length).sum();
   }
 
-  /** Returns the longest bytes that every match of a case-sensitive pattern is known to contain. */
-  public byte[] getLongestLiteral() {
-    int index = Ints.indexOf(literalLengths, Ints.max(literalLengths));
-    return Arrays.copyOf(segments[index], literalLengths[index]);
+  /** Returns a regular expression that has a match in exactly the strings of this pattern. */
+  public Regex toRegex() {
+    ByteArrayOutputStream regex = new ByteArrayOutputStream();
+    for (int index = 0; index < segments.length; index++) {
+      boolean isLast = index == segments.length - 1;
+      if (segments[index].length == 0 && segments.length > 1) {
+        continue;
+      }
+      regex.writeBytes((index == 0 ? "^" : regex.size() > 0 ? ".*" : "").getBytes(UTF_8));
+      for (byte value : segments[index]) {
+        if (value >= 0 && !Character.isLetterOrDigit(value)) {
+          regex.write('\\');
+        }
+        regex.write(value == ANY_CHARACTER ? '.' : value);
+      }
+      regex.writeBytes((isLast ? "$" : "").getBytes(UTF_8));
+    }
+    return new Regex(regex.toString(UTF_8), ignoresCase ? "i" : "");
   }
 
   Kernel createKernel() {

@@ -1,5 +1,8 @@
 package dev.skipline.core.function;
 
+import dev.skipline.core.regex.RequiredBytes;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.BitSet;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import jdk.incubator.vector.ByteVector;
@@ -63,6 +66,24 @@ record LiteralBitmap(long[] words) {
       words[offset >> 6] |= index == literal.length ? 1L << offset : 0;
     }
     return new LiteralBitmap(words);
+  }
+
+  /**
+   * Returns a literal that, in any case, matches all that has {@code required}. It is empty if no
+   * byte is known.
+   */
+  static byte[] findCommonLiteral(RequiredBytes required) {
+    ByteArrayList literal = new ByteArrayList();
+    for (BitSet set : required.sets()) {
+      int last = set.length() - 1;
+      boolean isLetter = last >= 'a' && last <= 'z' && set.get(last - ('a' - 'A'));
+      if (set.cardinality() == (isLetter ? 2 : 1)) {
+        literal.add((byte) last);
+      } else if (!literal.isEmpty()) {
+        literal.add(ANY_BYTE);
+      }
+    }
+    return literal.toByteArray();
   }
 
   /** Returns a bit for each byte of a vector at {@code offset}. */

@@ -121,9 +121,25 @@ final class RegexFunctions {
         .withResult(TypeKind.BOOLEAN)
         .asKernelFactory(call -> {
           Regex regex = compileRegex(call, hasFlags ? getConstantText(call, 2) : fixedFlags);
+          byte[] literal = LiteralBitmap.findCommonLiteral(regex.findRequiredBytes());
           return (arguments, rowCount) ->
-              TextKernels.testRows(regex.createTest()::hasMatch).apply(arguments, rowCount);
+              TextKernels.testRows(createTest(regex, literal, (TextVector) arguments[0], rowCount))
+                  .apply(arguments, rowCount);
         });
+  }
+
+  /** Runs the automaton only on the rows that contain {@code literal}, if there is one. */
+  private static TextKernels.TextPredicate createTest(
+      Regex regex, byte[] literal, TextVector text, int rowCount) {
+    Regex.MatchTest test = regex.createTest();
+    int bufferEnd = literal.length == 0 ? -1 : LiteralBitmap.findDenseEnd(text, rowCount);
+    if (bufferEnd < 0) {
+      return test::hasMatch;
+    }
+    LiteralBitmap occurrences = LiteralBitmap.markLiteral(text.bytes(), bufferEnd, literal, true);
+    return (bytes, start, end) ->
+        occurrences.findNext(start, end - literal.length) <= end - literal.length
+            && test.hasMatch(bytes, start, end);
   }
 
   /**

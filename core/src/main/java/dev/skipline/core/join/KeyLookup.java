@@ -143,8 +143,13 @@ public sealed interface KeyLookup {
     @Override
     public void findCodes(Vector keyValues, int[] results) {
       KeyIndex.of(keys).findPositions(keyValues, results);
+      replacePositions(results, keyValues.size());
+    }
+
+    /** Replaces each position among the keys, or 0, by the result for that key. */
+    public void replacePositions(int[] positions, int count) {
       if (codes != null) {
-        codes.getIndex(CodeTable.class, CodeTable::new).replacePositions(results, keyValues.size());
+        codes.getIndex(CodeTable.class, CodeTable::new).replacePositions(positions, count);
       }
     }
   }

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sets of code points, as half-open ranges. Classes and case are those of the C locale. */
 final class CharacterSets {
+  static final Range<Integer> NON_ASCII = Range.closedOpen(128, Character.MAX_CODE_POINT + 1);
+
   private static final String WORD_RANGES = "09AZ__az";
 
   private CharacterSets() {}

@@ -27,9 +27,9 @@ final class Dfa {
   static final long NOT_ASCII = -1;
 
   /** {@code pending} holds the NFA states that the last symbol, of {@code context}, led to. */
-  private record Key(BitSet pending, Context context, boolean hasMatched) {}
+  record Key(BitSet pending, Context context, boolean hasMatched) {}
 
-  private static final class State {
+  static final class State {
     final Key key;
     final boolean hasMatched;
     final int matchBit;
@@ -152,6 +152,9 @@ final class Dfa {
       }
       state = getNextState(state, asciiSymbols[bytes[position]]);
       starts = starts << 1 | state.matchBit;
+      if (state.isFinal) {
+        return starts << (position + 1 - text.start);
+      }
     }
     return starts << 1 | getNextState(state, alphabet.edgeSymbol).matchBit;
   }
@@ -205,7 +208,7 @@ final class Dfa {
     return position;
   }
 
-  private static void checkCancellation(Subject text, int scannedBytes) {
+  static void checkCancellation(Subject text, int scannedBytes) {
     text.scannedBytes += scannedBytes + 1;
     if (text.scannedBytes > CHECK_INTERVAL_BYTES) {
       text.scannedBytes = 0;
@@ -237,7 +240,7 @@ final class Dfa {
     return offset;
   }
 
-  private State getStartState(int previousSymbol) {
+  State getStartState(int previousSymbol) {
     State state = startStates[previousSymbol];
     if (state == null) {
       BitSet pending = new BitSet();
@@ -248,7 +251,7 @@ final class Dfa {
     return state;
   }
 
-  private State getNextState(State state, int symbol) {
+  State getNextState(State state, int symbol) {
     State next = state.transitions[symbol];
     return next != null ? next : addTransition(state, symbol);
   }

@@ -1,5 +1,9 @@
 package dev.skipline.core.regex;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.Optional;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.regex.RegexNode.Preference;
@@ -34,11 +38,11 @@ public final class Regex {
 
   final RegexNode root;
 
-  /** Whether every match begins at the start of the text. */
-  final boolean isAnchored;
+  private final boolean isAnchored;
 
   private final int groupCount;
   private final Alphabet alphabet;
+  private final Supplier<Optional<GreedyProgram>> greedyProgram;
   private final AtomicLong cacheBytes = new AtomicLong();
   private volatile SoftReference<Map<AutomatonKey, Dfa>> cache = new SoftReference<>(null);
 
@@ -53,8 +57,9 @@ public final class Regex {
     }
     RegexParser parser = new RegexParser(pattern, options);
     root = parser.parsePattern();
-    isAnchored = isAnchored(root);
+    isAnchored = RegexBounds.isAnchored(root, Boundary.TEXT_START);
     groupCount = parser.groupCount;
+    greedyProgram = Suppliers.memoize(() -> Optional.ofNullable(GreedyProgram.compilePattern(root)));
     alphabet = new Alphabet(parser.characterSets);
   }
 
@@ -62,13 +67,44 @@ public final class Regex {
     return groupCount;
   }
 
-  public RegexLiterals findLiterals() {
-    return RegexLiterals.analyzePattern(root);
+  /** Whether every match begins at the start of the text. */
+  public boolean isAnchoredAtStart() {
+    return isAnchored;
+  }
+
+  public boolean isAnchoredAtEnd() {
+    return RegexBounds.isAnchored(root, Boundary.TEXT_END);
+  }
+
+  /** Returns a bound on the characters of a match and one neighbor, which constraints can see. */
+  public long findContextLength() {
+    return RegexBounds.findMaxLength(root) + 1;
+  }
+
+  /** Returns what every string that matches starts with, which may be nothing. */
+  public byte[] findPrefix() {
+    return RegexBounds.findPrefix(root);
+  }
+
+  public RequiredBytes findRequiredBytes() {
+    return RequiredBytes.analyzePattern(root);
   }
 
   /** Returns a test for one batch of texts. It takes time linear in their length. */
   public MatchTest createTest() {
-    return getAutomaton(root, 0, isAnchored ? Scan.FORWARD : Scan.UNANCHORED_FORWARD)::hasMatch;
+    return getSearchAutomaton()::hasMatch;
+  }
+
+  public AsciiAutomaton createAutomaton() {
+    return new AsciiAutomaton(getSearchAutomaton(), alphabet);
+  }
+
+  private Dfa getSearchAutomaton() {
+    return getAutomaton(root, 0, isAnchored ? Scan.FORWARD : Scan.UNANCHORED_FORWARD);
+  }
+
+  @Nullable GreedyProgram findGreedyProgram() {
+    return greedyProgram.get().orElse(null);
   }
 
   /** Returns a matcher for one batch of texts. */
@@ -127,17 +163,6 @@ public final class Regex {
                   - (repetition.maxCount == Repetition.UNBOUNDED ? 0 : skippedCount),
               Preference.NONE);
       default -> node;
-    };
-  }
-
-  private static boolean isAnchored(RegexNode node) {
-    return switch (node) {
-      case RegexNode.Characters _ -> false;
-      case RegexNode.Constraint constraint -> constraint.boundary == Boundary.TEXT_START;
-      case RegexNode.Group group -> isAnchored(group.body);
-      case RegexNode.Choice choice -> choice.branches.stream().allMatch(Regex::isAnchored);
-      case Sequence sequence -> !sequence.items.isEmpty() && isAnchored(sequence.items.getFirst());
-      case Repetition repetition -> repetition.minCount > 0 && isAnchored(repetition.body);
     };
   }
 }

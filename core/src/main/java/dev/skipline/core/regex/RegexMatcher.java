@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class RegexMatcher {
   private static final int MAX_RECENT_AUTOMATA = 12;
 
+  /** The failed greedy attempts per text, which keeps the time linear in its length. */
+  private static final int MAX_FAILED_ATTEMPTS = 8;
+
+  /** A greedy attempt does not check for cancellation. */
+  private static final int MAX_GREEDY_TEXT_BYTES = 1 << 14;
+
   private record RecentAutomaton(RegexNode node, int skippedCount, Scan scan, Dfa automaton) {}
 
   private final List<RecentAutomaton> recentAutomata = new ArrayList<>(0);
@@ -29,6 +35,11 @@ public final class RegexMatcher {
   private final Dfa forward;
 
   private @Nullable Dfa backward;
+
+  private final boolean isAnchoredAtEnd;
+  private final @Nullable GreedyProgram program;
+  private final @Nullable Dfa[] programAutomata;
+  private int failedAttemptCount;
 
   /** The start and end of the match and then of each group; -1 for a group that took no part. */
   private final int[] offsets;
@@ -47,6 +58,10 @@ public final class RegexMatcher {
     this.regex = regex;
     forward = regex.getAutomaton(regex.root, 0, Scan.FORWARD);
     offsets = new int[2 * regex.getGroupCount() + 2];
+    Arrays.fill(offsets, -1);
+    isAnchoredAtEnd = regex.isAnchoredAtEnd();
+    program = regex.findGreedyProgram();
+    programAutomata = program == null ? new Dfa[0] : program.listAutomata(regex);
   }
 
   /** Starts on the text {@code bytes[start..end)}. */
@@ -59,6 +74,7 @@ public final class RegexMatcher {
     text.start = start;
     text.end = end;
     hasStarts = false;
+    failedAttemptCount = isAnchoredAtEnd ? MAX_FAILED_ATTEMPTS : 0;
     searchStart = start;
   }
 
@@ -69,17 +85,42 @@ public final class RegexMatcher {
 
   /** Finds the next match. After an empty match, the search moves on by one character. */
   public boolean findNext() {
-    int start = regex.isAnchored ? searchStart : findNextStart();
-    int end =
-        start > (regex.isAnchored ? text.start : text.end)
-            ? -1
-            : forward.findForwardEnd(text, start, text.end, regex.root.prefersShortest());
-    if (end < 0) {
+    GreedyProgram greedy = text.end - text.start <= MAX_GREEDY_TEXT_BYTES ? program : null;
+    boolean isAnchored = regex.isAnchoredAtStart();
+    for (int from = searchStart;
+        greedy != null && !isAnchored && failedAttemptCount < MAX_FAILED_ATTEMPTS; ) {
+      int start = greedy.findCandidate(text, from);
+      if (start >= text.end) {
+        return false;
+      }
+      int end = start < 0 ? GreedyProgram.UNDECIDED : matchGreedily(greedy, start);
+      if (end >= 0) {
+        return acceptMatch(start, end, true);
+      }
+      failedAttemptCount += end == GreedyProgram.UNDECIDED ? MAX_FAILED_ATTEMPTS : 1;
+      from = start + 1;
+    }
+    int start = isAnchored ? searchStart : findNextStart();
+    if (start > (isAnchored ? text.start : text.end)) {
       return false;
     }
+    int end = greedy == null ? GreedyProgram.UNDECIDED : matchGreedily(greedy, start);
+    boolean hasGroups = end != GreedyProgram.UNDECIDED;
+    if (!hasGroups) {
+      end = forward.findForwardEnd(text, start, text.end, regex.root.prefersShortest());
+    }
+    return end >= 0 && acceptMatch(start, end, hasGroups);
+  }
+
+  private int matchGreedily(GreedyProgram greedy, int start) {
+    Dfa.checkCancellation(text, text.end - start);
+    return greedy.findMatchEnd(text, start, programAutomata, offsets);
+  }
+
+  private boolean acceptMatch(int start, int end, boolean hasGroups) {
     offsets[0] = start;
     offsets[1] = end;
-    hasGroupOffsets = false;
+    hasGroupOffsets = hasGroups;
     searchStart = end == start ? end + 1 : end;
     return true;
   }
@@ -91,7 +132,9 @@ public final class RegexMatcher {
   private int findNextStart() {
     if (!hasStarts) {
       if (backward == null) {
-        backward = regex.getAutomaton(regex.root, 0, Scan.UNANCHORED_BACKWARD);
+        backward =
+            regex.getAutomaton(
+                regex.root, 0, isAnchoredAtEnd ? Scan.BACKWARD : Scan.UNANCHORED_BACKWARD);
       }
       shortTextStarts =
           text.end - text.start <= Dfa.MAX_SHORT_TEXT_BYTES

@@ -1,5 +1,6 @@
 package dev.skipline.core.regex;
 
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import java.util.List;
 
@@ -79,6 +80,21 @@ abstract sealed class RegexNode {
     Characters(RangeSet<Integer> codePoints) {
       super(Traits.NONE, 1, 1);
       this.codePoints = codePoints;
+    }
+
+    /** Returns the only member, or -1. */
+    int findSoleCodePoint() {
+      if (codePoints.isEmpty()) {
+        return -1;
+      }
+      // Ranges are closed below and open above.
+      Range<Integer> span = codePoints.span();
+      int first = span.lowerEndpoint();
+      return span.upperEndpoint() == first + 1
+              && Character.isValidCodePoint(first)
+              && Character.getType(first) != Character.SURROGATE
+          ? first
+          : -1;
     }
   }
 

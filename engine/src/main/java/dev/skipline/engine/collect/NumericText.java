@@ -6,18 +6,18 @@ import dev.skipline.storage.io.LittleEndian;
  * Packs strings such as phone numbers, account numbers and IPv4 addresses into longs: up to 16 of
  * the 15 adjacent characters {@code +,-./0123456789}, as the hexadecimal digits 1 to 15.
  */
-final class NumericText {
+public final class NumericText {
   /** No packed string has a digit 0 after another digit. */
-  static final long NOT_NUMERIC = 0x10;
+  public static final long NOT_NUMERIC = 0x10;
 
-  static final int MAX_LENGTH = 16;
+  public static final int MAX_LENGTH = 16;
   private static final int DIGIT_BASE = '+' - 1;
   private static final long LOW_BITS = 0x0101010101010101L;
 
   private NumericText() {}
 
   /** Returns the packed form of {@code bytes[start..end)}, or {@link #NOT_NUMERIC}. */
-  static long packText(byte[] bytes, int start, int end) {
+  public static long packText(byte[] bytes, int start, int end) {
     int length = end - start;
     if (length > MAX_LENGTH) {
       return NOT_NUMERIC;

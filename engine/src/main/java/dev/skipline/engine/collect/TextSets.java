@@ -28,9 +28,13 @@ final class TextSets implements GroupValues {
     others.ensureCapacity(groupCount);
   }
 
+  /** Longs stand for the strings that {@link NumericText} packs into them. */
   @Override
   public void addValues(int[] groupIds, Vector values) {
-    TextVector text = (TextVector) values;
+    if (!(values instanceof TextVector text)) {
+      numeric.addValues(groupIds, values);
+      return;
+    }
     int count = text.size();
     packedValues = memory.growArray(packedValues, count);
     if (packAll(text, packedValues)) {

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.vector.LongVector;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.error.SqlException;
@@ -56,6 +57,8 @@ final class ChunkExpression {
   private @Nullable TimeCoder timeCoder;
   private @Nullable WidenedCodes widenedCodes;
   private final @Nullable LookupCodes lookupCodes;
+  private @Nullable WindowCodes windowCodes;
+  private final @Nullable NumericTextReader numericText;
 
   /** Whether decoding and evaluating a row is faster than looking up its code. */
   private final boolean isCheap;
@@ -89,11 +92,18 @@ final class ChunkExpression {
             ? new LookupCodes((Expression.Call) expression, reader)
             : null;
     isCheap = Vectors.hasSortKeys(expression.type()) && !ExpressionOperands.isCostly(expression);
+    numericText = reader.isPruningEnabled() ? NumericTextReader.create(expression, reader) : null;
     Set<Expression.ColumnReference> references = Expressions.collectColumns(expression);
     for (Expression.ColumnReference column : references) {
       columns.put(column.column(), reader.getColumn(column));
       if (!Vectors.hasSortKeys(column.type())) {
         textColumns.add(reader.getColumn(column));
+      }
+      if (references.size() == 1
+          && reader.isPruningEnabled()
+          && column.type().kind() == TypeKind.TEXT
+          && !column.equals(expression)) {
+        windowCodes = new WindowCodes(expression, reader.getColumn(column));
       }
       if (references.size() == 1
           && reader.isPruningEnabled()
@@ -149,6 +159,9 @@ final class ChunkExpression {
     } else if (columns.size() == 1 && !hasLookup) {
       CodedValues source = new CodedValues.Stored(columns.values().iterator().next());
       boolean isColumn = expression instanceof Expression.ColumnReference;
+      if (windowCodes != null && windowCodes.prepareChunk(rowCount)) {
+        source = windowCodes;
+      }
       if (!isColumn && timeCoder != null) {
         source = Objects.requireNonNullElse(timeCoder.findBuckets(rowCount), source);
       }
@@ -196,7 +209,7 @@ final class ChunkExpression {
         source instanceof WidenedCodes
             ? 1
             : Math.ceilDiv(
-                source.getCodeCount(), textColumns.isEmpty() ? 1 : TEXT_RANDOM_ACCESS_COST),
+                source.getCodeCount(), textColumns.isEmpty() || source instanceof WindowCodes ? 1 : TEXT_RANDOM_ACCESS_COST),
         () -> {
           Vector dictionary = source.readDictionary();
           return compileEvaluator(List.of()).evaluate(_ -> dictionary, dictionary.size());
@@ -337,6 +350,11 @@ final class ChunkExpression {
         scratchArrays.callReusing(() -> evaluateBlock(block, ColumnReader::readTransient));
     scratchCharge.declareBytes(scratchArrays.getRetainedBytes());
     return values;
+  }
+
+  /** Like {@link #readTransient}, as {@link NumericTextReader} words if the chunk allows that. */
+  @Nullable LongVector readNumericText(RowBlock block) {
+    return numericText != null && numericText.prepareChunk(block.getCount()) ? numericText.readWords(block) : null;
   }
 
   private Vector evaluateBlock(RowBlock block, BiFunction<ColumnReader, RowBlock, Vector> read) {

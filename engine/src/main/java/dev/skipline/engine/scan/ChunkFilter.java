@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.vector.VectorList;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
@@ -94,27 +95,33 @@ final class ChunkFilter {
   private final class KeySetTest implements Node {
     private static final int MIN_ROWS_PER_CODE = 16;
 
-    private final KeyIndex index;
+    private final VectorList keys;
     private final ColumnReader column;
+    private final @Nullable NumericTextReader numericText;
     private final PredicateTest byCode;
     private final boolean[] flags = new boolean[RowBlock.MAX_ROWS + Long.SIZE];
 
     KeySetTest(KeySet set) {
-      index = KeyIndex.of(set.keys());
+      keys = set.keys();
       column = reader.getColumn(requireNonNull(set.findColumn()));
+      numericText = NumericTextReader.create(set.value(), reader);
       byCode = new PredicateTest(set.toCall());
     }
 
     @Override
     public void retainMatches(RowSelection selection) {
       int codeCount = column.accessPages(0).getCodeCount();
-      if (!Vectors.hasSortKeys(column.getType())
-          || (codeCount > 0 && codeCount * MIN_ROWS_PER_CODE <= selection.countRows())) {
+      int rowCount = selection.countRows();
+      NumericTextReader words =
+          numericText != null && numericText.prepareChunk(rowCount) ? numericText : null;
+      if ((words == null && !Vectors.hasSortKeys(column.getType()))
+          || (codeCount > 0 && codeCount * MIN_ROWS_PER_CODE <= rowCount)) {
         byCode.retainMatches(selection);
         return;
       }
+      KeyIndex index = words == null ? KeyIndex.of(keys) : NumericKeyIndex.of(keys).getWords();
       selection.retainFlaggedRows(block -> {
-        Vector values = column.readTransient(block);
+        Vector values = words == null ? column.readTransient(block) : words.readWords(block);
         index.findMembers(values, flags);
         boolean[] nulls = values.nulls();
         for (int row = 0; nulls != null && row < values.size(); row++) {
@@ -127,18 +134,9 @@ final class ChunkFilter {
 
   /** Any expression; one of a single column is evaluated for each dictionary entry if possible. */
   private final class PredicateTest implements Node {
-    /** Fewer strings are decoded faster than the tables of a substring search are built. */
-    private static final int MIN_SEARCHED_ROWS = 512;
-
-    private static final int SKIPPED_ROWS_PER_CREDIT = 8;
-
     private final ChunkExpression predicate;
     private final BlockSplitter splitter;
-    private @Nullable ColumnReader searchedColumn;
-    private byte[] requiredSubstring = {};
-
-    /** The rows that the search has removed less those it has kept. It pauses while negative. */
-    private long searchCredit;
+    private final @Nullable EncodedSearch search;
 
     private @Nullable Object dictionaryKey;
 
@@ -153,17 +151,23 @@ final class ChunkFilter {
     PredicateTest(Expression expression) {
       predicate = new ChunkExpression(expression, reader);
       splitter = BlockSplitter.forExpressions(List.of(predicate));
-      if (reader.isPruningEnabled()
-          && expression instanceof Expression.Call call
-          && !call.arguments().isEmpty()
-          && call.arguments().getFirst() instanceof Expression.ColumnReference column) {
-        requiredSubstring = TextPreimages.findRequiredLiterals(call).longest();
-        searchedColumn = requiredSubstring.length == 0 ? null : reader.getColumn(column);
-      }
+      List<ColumnReader> textColumns = predicate.getTextColumns();
+      search =
+          reader.isPruningEnabled() && textColumns.size() == 1
+              ? new EncodedSearch(expression, textColumns.getFirst())
+              : null;
     }
 
     @Override
     public void retainMatches(RowSelection selection) {
+      if (search == null) {
+        evaluatePredicate(selection);
+      } else {
+        search.retainMatches(selection, this::evaluatePredicate);
+      }
+    }
+
+    private void evaluatePredicate(RowSelection selection) {
       int rowCount = selection.countRows();
       long pages = selection.getPages();
       if (predicate.prepareChunk(rowCount)
@@ -193,14 +197,6 @@ final class ChunkFilter {
                       selection.getBitmap()));
           return;
         }
-      } else if (searchedColumn != null && rowCount >= MIN_SEARCHED_ROWS && searchCredit >= 0) {
-        selection.retainPages(
-            searchedColumn
-                .accessPages(pages)
-                .retainPossibleSuperstrings(requiredSubstring, pages, selection.getBitmap()));
-        searchCredit += rowCount - 2L * selection.countRows();
-      } else {
-        searchCredit += rowCount / SKIPPED_ROWS_PER_CREDIT;
       }
       selection.retainRows(splitter, predicate::readTransient);
     }

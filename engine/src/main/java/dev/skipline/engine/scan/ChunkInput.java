@@ -52,6 +52,14 @@ record ChunkInput(
   Batch readValues(RowBlock block) {
     List<Vector> vectors = new ArrayList<>(values.size());
     for (ChunkExpression value : values) {
+      Vector words =
+          stateType.kind() == StateType.Kind.DISTINCT_VALUES && !stateType.boxed() && !mergesStates
+              ? value.readNumericText(block)
+              : null;
+      if (words != null) {
+        vectors.add(words);
+        continue;
+      }
       // An accumulator may retain the bytes of a serialized state.
       boolean isRetained = mergesStates && !value.getTextColumns().isEmpty();
       vectors.add(isRetained ? value.readVector(block) : value.readTransient(block));

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.vector.LongVector;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
@@ -96,12 +97,22 @@ final class LookupCodes implements CodedValues {
   public void readCodes(RowBlock block, int[] codes) {
     int[] mapped = codesByKeyCode;
     if (keyCodes == null || mapped == null) {
-      lookup.findCodes(key.readTransient(block), codes);
+      probeRows(block, codes);
       return;
     }
     keyCodes.readCodes(block, codes);
     for (int row = 0, rowCount = block.getCount(); row < rowCount; row++) {
       codes[row] = mapped[codes[row]];
+    }
+  }
+
+  private void probeRows(RowBlock block, int[] codes) {
+    if (lookup instanceof KeyLookup.Indexed indexed
+        && key.readNumericText(block) instanceof LongVector words) {
+      NumericKeyIndex.of(indexed.keys()).findPositions(words, codes);
+      indexed.replacePositions(codes, words.size());
+    } else {
+      lookup.findCodes(key.readTransient(block), codes);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.ChunkRows;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import static java.util.Objects.requireNonNull;
@@ -85,6 +86,13 @@ final class RowBlock {
   /** Returns the length of an array into which the block can be read. */
   int getCapacity() {
     return findBitmap() == null ? count : count + PAGE_ROWS;
+  }
+
+  ChunkRows toChunkRows() {
+    long[] words = findBitmap();
+    return words == null
+        ? ChunkRows.ofList(listRows(), count)
+        : ChunkRows.ofBitmap(pages, words, count);
   }
 
   int[] listRows() {

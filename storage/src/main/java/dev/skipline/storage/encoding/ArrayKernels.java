@@ -11,7 +11,7 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 
 /** SIMD loops over decoded arrays that the JIT compiler does not vectorize by itself. */
-final class ArrayKernels {
+public final class ArrayKernels {
   private ArrayKernels() {}
 
   /**
@@ -106,6 +106,13 @@ final class ArrayKernels {
     }
   }
 
+  /** Replaces each of {@code indexes[0..count)} by its element of {@code table}. */
+  public static void lookUpInts(int[] indexes, int count, int[] table) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = table[indexes[i]];
+    }
+  }
+
   /** Writes {@code values[i] + addend} to {@code output[offset + i]}. */
   static void widenInts(int[] values, int count, long addend, long[] output, int offset) {
     for (int i = 0; i < count; i++) {
@@ -121,6 +128,28 @@ final class ArrayKernels {
     }
     for (; i < count; i++) {
       output[i] = values[i] == expected;
+    }
+  }
+
+  /** Sets {@code output[i]} to {@code replacement} where {@code values[i]} is {@code expected}. */
+  static void replaceWhereEqual(
+      long[] values, int count, long expected, long replacement, long[] output) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector.fromArray(LONGS, output, i)
+          .blend(replacement, LongVector.fromArray(LONGS, values, i).eq(expected))
+          .intoArray(output, i);
+    }
+    for (; i < count; i++) {
+      output[i] = values[i] == expected ? replacement : output[i];
+    }
+  }
+
+  /** Shifts the {@code width} bits of {@code words[i]} from bit {@code shift} into {@code output[i]}. */
+  static void appendFields(long[] words, int count, int shift, int width, int[] output) {
+    int mask = (1 << width) - 1;
+    for (int i = 0; i < count; i++) {
+      output[i] = output[i] << width | ((int) (words[i] >>> shift) & mask);
     }
   }
 

@@ -195,13 +195,13 @@ public final class BitmapKernels {
    * Keeps the selected rows of a page whose element of {@code values}, a page long and in the order
    * of those rows, is not zero. Returns whether a row remains.
    */
-  static boolean retainNonZero(long[] values, long[] bitmap, int page) {
+  static boolean retainNonZero(int[] values, long[] bitmap, int page) {
     long remaining = 0;
     for (int word = page * PAGE_WORDS, next = 0; word < (page + 1) * PAGE_WORDS; word++) {
       long nonZero = 0;
-      for (int bit = 0; bit < Long.SIZE; bit += LONG_LANES) {
+      for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
         nonZero |=
-            LongVector.fromArray(LONGS, values, next + bit).compare(VectorOperators.NE, 0).toLong()
+            IntVector.fromArray(INTS, values, next + bit).compare(VectorOperators.NE, 0).toLong()
                 << bit;
       }
       next += Long.bitCount(bitmap[word]);

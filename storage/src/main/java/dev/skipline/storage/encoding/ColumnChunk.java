@@ -1,5 +1,6 @@
 package dev.skipline.storage.encoding;
 
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
@@ -134,10 +135,14 @@ public interface ColumnChunk {
   int findFrequentCode();
 
   /**
-   * Like {@link #retainMatches}, for the strings that contain {@code substring}, which is not
-   * empty. Other rows stay too, unless the encoding can rule them out without decoding them.
+   * Like {@link #retainMatches}, for the strings that contain {@code required}. Other rows stay too, unless the encoding can rule them out without decoding them.
    */
-  default long retainPossibleSuperstrings(byte[] substring, long pages, long[] bitmap) {
+  default long retainPossibleSuperstrings(RequiredBytes required, long pages, long[] bitmap) {
     return pages;
+  }
+
+  /** Returns the rows as packed words, or null if they have none or a small dictionary. */
+  default @Nullable PackedText findPackedText() {
+    return null;
   }
 }

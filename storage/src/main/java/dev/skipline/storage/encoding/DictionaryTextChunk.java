@@ -19,6 +19,10 @@ final class DictionaryTextChunk extends CodedChunk {
   private static final int MIN_BULK_COUNT = 3;
 
   private static final int MIN_CHECKED_BYTES = 1 << 20;
+  private static final long NULL_WORD = -1;
+
+  /** With more rows for each entry, evaluating the entries is faster than using their words. */
+  private static final int MAX_ROWS_PER_PACKED_ENTRY = 8;
 
   private final int dictionaryId;
   private final TextSequence entries;
@@ -27,6 +31,7 @@ final class DictionaryTextChunk extends CodedChunk {
   /** All entries, once enough of them have been read to repay it. */
   private @Nullable TextVector decodedEntries;
 
+  private @Nullable PackedText packedText;
   private long accessCount;
 
   /** Negative until it is needed. */
@@ -42,6 +47,36 @@ final class DictionaryTextChunk extends CodedChunk {
   @Override
   public int getDictionaryId() {
     return dictionaryId;
+  }
+
+  @Override
+  public @Nullable PackedText findPackedText() {
+    if (packedText == null
+        && entries instanceof PatternText text
+        && entryCount * MAX_ROWS_PER_PACKED_ENTRY > getRowCount()) {
+      long[][] entryWords = new long[text.getPattern().getWordCount()][];
+      packedText =
+          new PackedText(
+              text.getPattern(),
+              (word, rows, output) -> {
+                if (entryWords[word] == null) {
+                  entryWords[word] = new long[entryCount + 1];
+                  text.getWords(word).readLongs(0, entryCount, entryWords[word], 0);
+                  entryWords[word][entryCount] = NULL_WORD;
+                }
+                rows.readLongs(codes.sequence(), getRowCount(), output);
+                lookUpWords(output, rows.count(), entryWords[word]);
+              },
+              getNullCount() > 0,
+              NULL_WORD);
+    }
+    return packedText;
+  }
+
+  private static void lookUpWords(long[] rowCodes, int count, long[] words) {
+    for (int i = 0; i < count; i++) {
+      rowCodes[i] = words[(int) rowCodes[i]];
+    }
   }
 
   private boolean isDictionaryLarge() {

@@ -1,5 +1,9 @@
 package dev.skipline.storage.encoding;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.BitSet;
+import dev.skipline.core.regex.RequiredBytes;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.filter.Domain;
@@ -54,6 +58,11 @@ final class DirectTextChunk extends CodedChunk {
     long remainingPages = super.retainMatches(domain, pages, bitmap);
     CodeSet certain = translateDomain(domain).certain();
     if (certain != null && remainingPages != 0) {
+      if (pattern == null && !domain.includesNull()) {
+        remainingPages =
+            retainPossibleSuperstrings(
+                findCommonBytes(((TextDomain) domain).bounds()), remainingPages, bitmap);
+      }
       int[] rows = new int[PAGE_ROWS];
       for (long rest = remainingPages; rest != 0; rest &= rest - 1) {
         if (!compareStrings(
@@ -63,6 +72,22 @@ final class DirectTextChunk extends CodedChunk {
       }
     }
     return remainingPages;
+  }
+
+  /** Returns the last bytes of the prefix that all strings within {@code bounds} have. */
+  private static RequiredBytes findCommonBytes(byte[][] bounds) {
+    if (bounds.length == 0 || bounds.length % 2 != 0) {
+      return RequiredBytes.of(new byte[0]);
+    }
+    byte[] low = bounds[0];
+    byte[] high = bounds[bounds.length - 1];
+    int length = Arrays.mismatch(low, high);
+    // The upper bound of a prefix differs from it by one in the last byte.
+    if (length < low.length && length == high.length - 1 && high[length] == (byte) (low[length] + 1)) {
+      length++;
+    }
+    return RequiredBytes.of(
+        Arrays.copyOfRange(low, Math.max(0, length - RequiredBytes.MAX_LENGTH), length));
   }
 
   /**
@@ -102,15 +127,21 @@ final class DirectTextChunk extends CodedChunk {
   }
 
   @Override
-  public long retainPossibleSuperstrings(byte[] substring, long pages, long[] bitmap) {
-    if (!(strings instanceof PatternText text)) {
-      return ((HeapText) strings)
-          .retainPossibleSuperstrings(substring, pages, bitmap, getRowCount());
-    }
-    CodeSet values = new CodeSet();
-    values.addRange(codes.minCode(), codes.maxCode());
-    return text.createSearch(substring)
-        .retainMatches(retainCodes(values, pages, bitmap), bitmap, getRowCount());
+  public long retainPossibleSuperstrings(RequiredBytes required, long pages, long[] bitmap) {
+    return strings instanceof HeapText heap
+        ? heap.retainPossibleSuperstrings(required, pages, bitmap, getRowCount())
+        : pages;
+  }
+
+  @Override
+  public @Nullable PackedText findPackedText() {
+    return strings instanceof PatternText text
+        ? new PackedText(
+            text.getPattern(),
+            (word, rows, output) -> rows.readLongs(text.getWords(word), getRowCount(), output),
+            getNullCount() > 0,
+            codes.nullCode())
+        : null;
   }
 
   @Override

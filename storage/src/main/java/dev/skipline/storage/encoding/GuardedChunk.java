@@ -1,5 +1,6 @@
 package dev.skipline.storage.encoding;
 
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
@@ -126,8 +127,13 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
   }
 
   @Override
-  public long retainPossibleSuperstrings(byte[] substring, long pages, long[] bitmap) {
-    return runDecoder(() -> chunk.retainPossibleSuperstrings(substring, pages, bitmap));
+  public long retainPossibleSuperstrings(RequiredBytes required, long pages, long[] bitmap) {
+    return runDecoder(() -> chunk.retainPossibleSuperstrings(required, pages, bitmap));
+  }
+
+  @Override
+  public @Nullable PackedText findPackedText() {
+    return chunk.findPackedText();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.skipline.storage.encoding;
 
+import dev.skipline.core.regex.RequiredBytes;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 
@@ -86,11 +87,11 @@ final class HeapText implements TextSequence {
   }
 
   /** See {@link ColumnChunk#retainPossibleSuperstrings}. */
-  long retainPossibleSuperstrings(byte[] substring, long pages, long[] bitmap, int rowCount) {
-    if (symbolTableOffset == 0) {
+  long retainPossibleSuperstrings(RequiredBytes required, long pages, long[] bitmap, int rowCount) {
+    if (symbolTableOffset == 0 || required.sets().isEmpty()) {
       return pages;
     }
-    SymbolSearch search = new SymbolSearch(getSymbolTable(), substring);
+    SymbolSearch search = null;
     int[] ends = ReadBuffers.get().ints;
     long remainingPages = pages;
     for (long rest = pages; rest != 0; rest &= rest - 1) {
@@ -104,6 +105,7 @@ final class HeapText implements TextSequence {
         continue;
       }
       Corruption.check(start <= end, "string offsets descend");
+      search = search == null ? new SymbolSearch(getSymbolTable(), required) : search;
       IntList matches = search.findMatches(file, heapOffset + start, end - start);
       if (!matches.isEmpty()) {
         endOffsets.readInts(from, to, ends, 0);

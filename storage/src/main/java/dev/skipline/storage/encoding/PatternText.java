@@ -33,8 +33,8 @@ final class PatternText implements TextSequence {
     }
   }
 
-  PatternSearch createSearch(byte[] substring) {
-    return new PatternSearch(pattern, words, substring);
+  LongSequence getWords(int word) {
+    return words[word];
   }
 
   TextPattern getPattern() {

@@ -1,20 +1,19 @@
 package dev.skipline.storage.encoding;
 
+import java.util.BitSet;
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.storage.io.ChecksummedFile;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
- * Finds a substring in text that a {@link SymbolTable} has compressed, by the shift-or algorithm
+ * Finds {@link RequiredBytes} in text that a {@link SymbolTable} has compressed, by the shift-or algorithm
  * with one step per symbol. Bit {@code 63 - i} of the state is clear if the last {@code i + 1}
  * bytes are a prefix of the substring. The clear bit of a whole match moves on through the lower
  * bits, so one test covers several steps.
  */
 final class SymbolSearch {
-  /** The rest of a longer substring is ignored. */
-  private static final int MAX_SUBSTRING_BYTES = 24;
-
   private static final int STEPS_PER_TEST = 4;
 
   /** By code: the bits that its bytes set in the state, plus its length in the lowest bits. */
@@ -31,12 +30,15 @@ final class SymbolSearch {
   private final IntArrayList matches = new IntArrayList();
   private byte[] codes = {};
 
-  SymbolSearch(SymbolTable table, byte[] substring) {
-    length = Math.min(MAX_SUBSTRING_BYTES, substring.length);
+  SymbolSearch(SymbolTable table, RequiredBytes required) {
+    length = required.sets().size();
     matchBits = (-1L << (Long.SIZE - STEPS_PER_TEST * Long.BYTES)) >>> (length - 1);
     long[] mismatches = new long[SymbolTable.CODE_COUNT];
     for (int index = 0; index < length; index++) {
-      mismatches[substring[index] & 0xFF] |= Long.MIN_VALUE >>> index;
+      BitSet set = required.sets().get(index);
+      for (int value = set.nextSetBit(0); value >= 0; value = set.nextSetBit(value + 1)) {
+        mismatches[value] |= Long.MIN_VALUE >>> index;
+      }
     }
     for (int value = 0; value < mismatches.length; value++) {
       mismatches[value] ^= -1L << -length;

@@ -1,5 +1,8 @@
 package dev.skipline.storage.encoding;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import dev.skipline.storage.io.ByteSink;
 
 /**
@@ -17,8 +20,13 @@ import dev.skipline.storage.io.ByteSink;
  * alphabets
  * </pre>
  */
-final class TextPattern {
-  static final int MAX_LENGTH = 64;
+public final class TextPattern {
+  /** A number for each position and byte; byte 0 stands for a position past the end. */
+  public interface Terms {
+    long getTerm(int position, int symbol);
+  }
+
+  public static final int MAX_LENGTH = 64;
   static final int MAX_GROUP_BITS = 11;
   static final int MAX_WORD_BITS = 56;
   static final int HEADER_BYTES = 3;
@@ -42,11 +50,11 @@ final class TextPattern {
     return bytes.length;
   }
 
-  int getMinLength() {
+  public int getMinLength() {
     return bytes[0] & 0xFF;
   }
 
-  int getMaxLength() {
+  public int getMaxLength() {
     return bytes[1] & 0xFF;
   }
 
@@ -88,6 +96,17 @@ final class TextPattern {
     return bytes[((bytes[entry] & 0xFF) | ((bytes[entry + 1] & 0xFF) << Byte.SIZE)) + rank] & 0xFF;
   }
 
+  /** Returns the ascending alphabet of {@code position}. */
+  public IntStream listSymbols(int position) {
+    return IntStream.range(0, getRadix(position)).map(rank -> getSymbol(position, rank));
+  }
+
+  /** Whether each byte of a string is a character. */
+  public boolean isAscii() {
+    return IntStream.range(0, getMaxLength())
+        .allMatch(position -> getSymbol(position, getRadix(position) - 1) <= Byte.MAX_VALUE);
+  }
+
   /** Returns what one step in the rank at {@code position}, in {@code group}, adds to its word. */
   long getWeight(int group, int position) {
     long weight = 1L << getShift(group);
@@ -120,13 +139,20 @@ final class TextPattern {
 
   /** Returns the bytes of {@code group} for every value of its bit field. */
   long[] buildGroupTable(int group) {
+    int start = getStart(group);
+    return buildSumTable(
+        group, (position, symbol) -> (long) symbol << (Byte.SIZE * (position - start)));
+  }
+
+  /** Returns the sum of the terms of {@code group} for every value of its bit field. */
+  long[] buildSumTable(int group, Terms terms) {
     long[] table = new long[1 << getWidth(group)];
     int size = 1;
     for (int position = getEnd(group) - 1; position >= getStart(group); position--) {
       for (int rank = getRadix(position) - 1; rank >= 0; rank--) {
-        int symbol = getSymbol(position, rank);
+        long term = terms.getTerm(position, getSymbol(position, rank));
         for (int suffix = 0; suffix < size; suffix++) {
-          table[rank * size + suffix] = (table[suffix] << Byte.SIZE) | symbol;
+          table[rank * size + suffix] = table[suffix] + term;
         }
       }
       size *= getRadix(position);
@@ -165,6 +191,16 @@ final class TextPattern {
       return 2 * word;
     }
     return 2 * word + (position == getMaxLength() ? 2 : 1);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof TextPattern pattern && Arrays.equals(bytes, pattern.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
   }
 
   private int getGroupField(int group, int field) {
