@@ -1,7 +1,7 @@
 package dev.skipline.benchmark.micro;
 
-import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.filter.Domain;
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.ColumnChunk;
@@ -70,7 +70,9 @@ final class ColumnOperations {
       pages +=
           openChunk(chunk)
               .retainPossibleSuperstrings(
-                  RequiredBytes.of(substring), selectAllRows(segment.getRowCount(chunk), bitmap), bitmap);
+                  RequiredBytes.of(substring),
+                  selectAllRows(segment.getRowCount(chunk), bitmap),
+                  bitmap);
     }
     return pages;
   }

@@ -4,10 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression.Call;
-import dev.skipline.core.expression.Expression.Constant;
-import dev.skipline.core.function.LikePattern;
-import dev.skipline.core.regex.Regex;
-import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TextFormat;

@@ -1,6 +1,5 @@
 package dev.skipline.core.filter;
 
-import dev.skipline.core.task.Cancellation;
 import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
@@ -8,6 +7,7 @@ import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.function.LikePattern;
 import dev.skipline.core.regex.Regex;
+import dev.skipline.core.task.Cancellation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,12 @@
 package dev.skipline.core.function;
 
-import dev.skipline.core.regex.Regex;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.regex.Regex;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.Utf8Text;
 import dev.skipline.core.vector.LongVector;

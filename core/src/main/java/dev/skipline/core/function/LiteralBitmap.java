@@ -1,10 +1,10 @@
 package dev.skipline.core.function;
 
 import dev.skipline.core.regex.RequiredBytes;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.util.BitSet;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.BitSet;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
 

@@ -1,12 +1,15 @@
 package dev.skipline.core.regex;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Bytes;
 import dev.skipline.core.regex.RegexNode.Characters;
 import dev.skipline.core.regex.RegexNode.Repetition;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,94 +28,71 @@ final class GreedyProgram {
   static final int UNDECIDED = -2;
 
   private static final int MAX_STEP_COUNT = 64;
-  private static final int BYTE_VALUES = 256;
 
-  // What a byte is to a run.
-  private static final byte MEMBER = 1;
-  private static final byte NEEDS_DECODING = 2;
+  /**
+   * A part of the pattern. A call of this interface in the loop would cost more than most steps.
+   */
+  private sealed interface Step {}
 
-  private enum Kind {
-    /** The step's bytes. */
-    LITERAL,
-    /** From the least to the greatest count of the bytes that the step's table has as members. */
-    RUN,
-    /** All remaining text, of at least the least count. */
-    REMAINDER,
-    TEXT_START,
-    TEXT_END,
-    /** Stores the offset at the step's index. */
-    GROUP_BOUND,
-    /** The longest match of the step's node. With an index, the node is an optional group. */
-    NODE
-  }
+  private record Literal(byte[] bytes) implements Step {}
 
-  /** {@code failure} is the result of the program if the step does not match. */
-  private record Step(
-      Kind kind,
-      byte[] bytes,
-      int minCount,
-      int maxCount,
-      int index,
-      @Nullable RegexNode node,
-      int failure) {}
+  /** The bytes or nothing. Unless {@code groupNumber} is 0, they are that group. */
+  private record OptionalLiteral(byte[] bytes, int groupNumber) implements Step {}
+
+  /** {@code needsDecoding} if characters outside {@code members} and ASCII can extend the run. */
+  private record Run(ByteClass members, int minCount, int maxCount, boolean needsDecoding)
+      implements Step {}
+
+  /** All remaining text, of which there must be {@code minCount} bytes. */
+  private record Remainder(int minCount) implements Step {}
+
+  private record Anchor(boolean isEnd) implements Step {}
+
+  private record GroupBound(int offsetIndex) implements Step {}
+
+  /** The longest match of a node without groups. */
+  private record Node(RegexNode node) implements Step {}
 
   private final Step[] steps;
 
-  /** By byte, whether a match can start there; null if any can. */
-  private final boolean @Nullable [] firstBytes;
+  /** By step, the result of the program if that step does not match. */
+  private final int[] failures;
 
-  private GreedyProgram(List<Step> steps) {
-    this.steps = steps.toArray(Step[]::new);
-    firstBytes =
-        steps.stream()
-            .filter(step -> step.kind != Kind.GROUP_BOUND)
-            .findFirst()
-            .map(GreedyProgram::findFirstBytes)
-            .orElse(null);
+  /** The bytes at which no match starts; null if they are not known. */
+  private final @Nullable ByteClass skippedBytes;
+
+  private GreedyProgram(Compiler compiler) {
+    steps = compiler.steps.toArray(Step[]::new);
+    failures = compiler.failures.toIntArray();
+    RangeSet<Integer> first = compiler.firstCharacters;
+    skippedBytes =
+        first == null || first.intersects(CharacterSets.NON_ASCII)
+            ? null
+            : new ByteClass(first.complement(), true);
   }
 
   /** Returns null if {@code root} has no such program. */
   static @Nullable GreedyProgram compilePattern(RegexNode root) {
     Compiler compiler = new Compiler();
     return !root.prefersShortest() && !root.traits.isMixed() && compiler.addNode(root)
-        ? new GreedyProgram(compiler.steps)
+        ? new GreedyProgram(compiler)
         : null;
-  }
-
-  private static boolean @Nullable [] findFirstBytes(Step step) {
-    boolean[] flags = new boolean[BYTE_VALUES];
-    if (step.kind == Kind.LITERAL) {
-      flags[step.bytes[0] & 0xFF] = true;
-      return flags;
-    }
-    for (int value = 0; step.kind == Kind.RUN && value < BYTE_VALUES; value++) {
-      flags[value] = step.bytes[value] != 0 && (value & 0xC0) != 0x80;
-    }
-    return step.kind == Kind.RUN && step.minCount > 0 ? flags : null;
   }
 
   /** Returns the automaton of each step, or null for a step that needs none. */
   @Nullable Dfa[] listAutomata(Regex regex) {
     @Nullable Dfa[] automata = new Dfa[steps.length];
     for (int index = 0; index < steps.length; index++) {
-      RegexNode node = steps[index].node;
-      automata[index] = node == null ? null : regex.getAutomaton(node, 0, Regex.Scan.FORWARD);
+      if (steps[index] instanceof Node(RegexNode node)) {
+        automata[index] = regex.getAutomaton(node, 0, Regex.Scan.FORWARD);
+      }
     }
     return automata;
   }
 
   /** Returns the first offset from {@code from} on at which a match may start, or -1 if unknown. */
   int findCandidate(Subject text, int from) {
-    boolean[] flags = firstBytes;
-    if (flags == null) {
-      return -1;
-    }
-    byte[] bytes = text.bytes;
-    int position = from;
-    while (position < text.end && !flags[bytes[position] & (flags.length - 1)]) {
-      position++;
-    }
-    return position;
+    return skippedBytes == null ? -1 : skippedBytes.skipMembers(text.bytes, from, text.end);
   }
 
   /**
@@ -125,60 +105,58 @@ final class GreedyProgram {
     int position = start;
     for (int index = 0; index < steps.length; index++) {
       Step step = steps[index];
-      int next;
-      if (step.kind == Kind.LITERAL) {
-        next = skipLiteral(step.bytes, bytes, position, end);
-      } else if (step.kind == Kind.RUN) {
-        next = skipRun(step, bytes, position, end);
-      } else if (step.kind == Kind.GROUP_BOUND) {
-        offsets[step.index] = position;
-        continue;
-      } else if (step.kind == Kind.REMAINDER) {
-        next = end - position >= step.minCount ? end : NO_MATCH;
-      } else if (automata[index] instanceof Dfa automaton) {
-        next = automaton.findForwardEnd(text, position, end, false);
-        if (step.index > 0) {
-          offsets[step.index] = next < 0 ? -1 : position;
-          offsets[step.index + 1] = next;
-          next = Math.max(position, next);
+      if (step instanceof Literal literal) {
+        position = skipLiteral(literal.bytes, bytes, position, end);
+      } else if (step instanceof Run run) {
+        position = skipRun(run, bytes, position, end);
+      } else if (step instanceof GroupBound bound) {
+        offsets[bound.offsetIndex] = position;
+      } else if (step instanceof Anchor anchor) {
+        position = position == (anchor.isEnd ? end : text.start) ? position : NO_MATCH;
+      } else if (step instanceof Remainder remainder) {
+        position = end - position >= remainder.minCount ? end : NO_MATCH;
+      } else if (step instanceof OptionalLiteral option) {
+        int next = skipLiteral(option.bytes, bytes, position, end);
+        if (option.groupNumber > 0) {
+          offsets[2 * option.groupNumber] = next < 0 ? -1 : position;
+          offsets[2 * option.groupNumber + 1] = next;
         }
+        position = Math.max(position, next);
       } else {
-        next = position == (step.kind == Kind.TEXT_END ? end : text.start) ? position : NO_MATCH;
+        position = requireNonNull(automata[index]).findForwardEnd(text, position, end, false);
       }
-      if (next < 0) {
-        return Math.min(next, step.failure);
+      if (position < 0) {
+        return Math.min(position, failures[index]);
       }
-      position = next;
     }
     return position;
   }
 
   private static int skipLiteral(byte[] literal, byte[] bytes, int start, int end) {
-    if (end - start < literal.length) {
-      return NO_MATCH;
-    }
-    int index = 0;
-    while (index < literal.length && bytes[start + index] == literal[index]) {
-      index++;
-    }
-    return index == literal.length ? start + index : NO_MATCH;
+    int next = start + literal.length;
+    boolean isEqual =
+        next <= end
+            && bytes[start] == literal[0]
+            && (literal.length == 1
+                || Arrays.equals(literal, 0, literal.length, bytes, start, next));
+    return isEqual ? next : NO_MATCH;
   }
 
-  private static int skipRun(Step step, byte[] bytes, int start, int end) {
-    byte[] table = step.bytes;
-    int limit = start + Math.min(end - start, step.maxCount);
-    int position = start;
-    while (position < limit && table[bytes[position] & (table.length - 1)] == MEMBER) {
-      position++;
-    }
-    if (position < limit && table[bytes[position] & (table.length - 1)] == NEEDS_DECODING) {
+  private static int skipRun(Run run, byte[] bytes, int start, int end) {
+    int limit = start + Math.min(end - start, run.maxCount);
+    int position = run.members.skipMembers(bytes, start, limit);
+    if (run.needsDecoding && position < limit && bytes[position] < 0) {
       return UNDECIDED;
     }
-    return position - start >= step.minCount ? position : NO_MATCH;
+    return position - start >= run.minCount ? position : NO_MATCH;
   }
 
   private static final class Compiler {
     final List<Step> steps = new ArrayList<>();
+    final IntArrayList failures = new IntArrayList();
+
+    /** The characters with which every match starts; null if they are not known. */
+    @Nullable RangeSet<Integer> firstCharacters;
 
     /**
      * A parse that lags behind the program is at one of these characters. They are those of all
@@ -196,39 +174,33 @@ final class GreedyProgram {
         case Repetition repetition when repetition.body instanceof Characters characters ->
             addRun(characters, repetition.minCount, repetition.maxCount);
         case RegexNode.Constraint constraint when constraint.boundary == Boundary.TEXT_START ->
-            addStep(Kind.TEXT_START, 0, null);
+            addStep(new Anchor(false));
         case RegexNode.Constraint constraint when constraint.boundary == Boundary.TEXT_END -> {
           laggingCharacters.clear();
-          addStep(Kind.TEXT_END, 0, null);
+          addStep(new Anchor(true));
         }
         case RegexNode.Sequence sequence -> {
           return sequence.items.stream().allMatch(this::addNode);
         }
         case RegexNode.Group group -> {
-          addStep(Kind.GROUP_BOUND, 2 * group.number, null);
+          addStep(new GroupBound(2 * group.number));
           boolean isSupported = addNode(group.body);
-          addStep(Kind.GROUP_BOUND, 2 * group.number + 1, null);
+          addStep(new GroupBound(2 * group.number + 1));
           return isSupported;
         }
-        case Repetition option
-        when option.minCount == 0
-            && option.maxCount == 1
-            && option.body instanceof RegexNode.Group group
-            && group.length > 0 -> {
-          return addAutomaton(group.body, 2 * group.number);
-        }
         default -> {
-          return addAutomaton(node, 0);
+          return laggingCharacters.isEmpty() && addOtherNode(node);
         }
       }
       return true;
     }
 
-    private boolean addAutomaton(RegexNode node, int offsetIndex) {
-      if (node.traits.hasGroup() || !laggingCharacters.isEmpty()) {
+    private boolean addOtherNode(RegexNode node) {
+      Step option = findOptionalLiteral(node);
+      if (option == null && node.traits.hasGroup()) {
         return false;
       }
-      addStep(Kind.NODE, offsetIndex, node);
+      addStep(option == null ? new Node(node) : option);
       for (RegexNode test : new Nfa(node, false).tests) {
         if (test instanceof Characters characters) {
           laggingCharacters.addAll(characters.codePoints);
@@ -237,50 +209,64 @@ final class GreedyProgram {
       return true;
     }
 
-    private void addStep(Kind kind, int offsetIndex, @Nullable RegexNode node) {
-      steps.add(new Step(kind, new byte[0], 0, 0, offsetIndex, node, getFailure()));
+    private static @Nullable Step findOptionalLiteral(RegexNode node) {
+      if (!(node instanceof Repetition option) || option.minCount != 0 || option.maxCount != 1) {
+        return null;
+      }
+      RegexNode.Group group = option.body instanceof RegexNode.Group body ? body : null;
+      Compiler body = new Compiler();
+      return body.addNode(group == null ? option.body : group.body)
+              && body.steps.size() == 1
+              && body.steps.getFirst() instanceof Literal literal
+          ? new OptionalLiteral(literal.bytes, group == null ? 0 : group.number)
+          : null;
     }
 
-    private int getFailure() {
-      return laggingCharacters.isEmpty() ? NO_MATCH : UNDECIDED;
+    private void addStep(Step step) {
+      int failure = laggingCharacters.isEmpty() ? NO_MATCH : UNDECIDED;
+      if (step instanceof Literal literal
+          && !steps.isEmpty()
+          && steps.getLast() instanceof Literal previous
+          && failures.topInt() == failure) {
+        steps.set(steps.size() - 1, new Literal(Bytes.concat(previous.bytes, literal.bytes)));
+      } else {
+        steps.add(step);
+        failures.add(failure);
+      }
     }
 
     private void addRun(Characters characters, int minCount, int maxCount) {
       RangeSet<Integer> set = characters.codePoints;
+      if (minCount > 0 && steps.stream().allMatch(GroupBound.class::isInstance)) {
+        firstCharacters = set;
+      }
       if (minCount > 0 && set.asRanges().stream().noneMatch(laggingCharacters::intersects)) {
         laggingCharacters.clear();
       }
-      int codePoint = characters.findSoleCodePoint();
-      if (codePoint >= 0 && minCount == maxCount) {
-        addLiteral(Character.toString(codePoint).repeat(minCount).getBytes(UTF_8));
-      } else {
-        // Bytes can stand for characters if their number does not matter.
-        boolean takesAllBytes =
-            set.encloses(CharacterSets.NON_ASCII)
-                && minCount <= 1
-                && maxCount == Repetition.UNBOUNDED;
-        byte[] table = new byte[BYTE_VALUES];
-        if (set.intersects(CharacterSets.NON_ASCII)) {
-          Arrays.fill(table, takesAllBytes ? MEMBER : NEEDS_DECODING);
-        }
-        for (int value = 0; value < BYTE_VALUES / 2; value++) {
-          table[value] = set.contains(value) ? MEMBER : 0;
-        }
-        Kind kind = takesAllBytes && !Bytes.contains(table, (byte) 0) ? Kind.REMAINDER : Kind.RUN;
-        steps.add(new Step(kind, table, minCount, maxCount, 0, null, getFailure()));
-      }
+      addStep(createRun(characters, minCount, maxCount));
       if (minCount != maxCount || !laggingCharacters.isEmpty()) {
         laggingCharacters.addAll(set);
       }
     }
 
-    private void addLiteral(byte[] literal) {
-      boolean extendsStep =
-          !steps.isEmpty()
-              && steps.getLast().kind == Kind.LITERAL
-              && steps.getLast().failure == getFailure();
-      byte[] bytes = extendsStep ? Bytes.concat(steps.removeLast().bytes, literal) : literal;
-      steps.add(new Step(Kind.LITERAL, bytes, 0, 0, 0, null, getFailure()));
+    private static Step createRun(Characters characters, int minCount, int maxCount) {
+      RangeSet<Integer> set = characters.codePoints;
+      int codePoint = characters.findSoleCodePoint();
+      if (codePoint >= 0 && minCount == maxCount) {
+        return new Literal(Character.toString(codePoint).repeat(minCount).getBytes(UTF_8));
+      }
+      // Bytes can stand for characters if their number does not matter.
+      boolean takesAllBytes =
+          set.encloses(CharacterSets.NON_ASCII)
+              && minCount <= 1
+              && maxCount == Repetition.UNBOUNDED;
+      return takesAllBytes && set.encloses(Range.closed(0, Character.MAX_CODE_POINT))
+          ? new Remainder(minCount)
+          : new Run(
+              new ByteClass(set, takesAllBytes),
+              minCount,
+              maxCount,
+              !takesAllBytes && set.intersects(CharacterSets.NON_ASCII));
     }
   }
 }

@@ -1,9 +1,6 @@
 package dev.skipline.core.regex;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.Optional;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.regex.RegexNode.Preference;
@@ -11,8 +8,10 @@ import dev.skipline.core.regex.RegexNode.Repetition;
 import dev.skipline.core.regex.RegexNode.Sequence;
 import java.lang.ref.SoftReference;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * A compiled regular expression. Thread-safe. Its automata are a cache: they are dropped when they
@@ -59,7 +58,8 @@ public final class Regex {
     root = parser.parsePattern();
     isAnchored = RegexBounds.isAnchored(root, Boundary.TEXT_START);
     groupCount = parser.groupCount;
-    greedyProgram = Suppliers.memoize(() -> Optional.ofNullable(GreedyProgram.compilePattern(root)));
+    greedyProgram =
+        Suppliers.memoize(() -> Optional.ofNullable(GreedyProgram.compilePattern(root)));
     alphabet = new Alphabet(parser.characterSets);
   }
 
@@ -103,13 +103,9 @@ public final class Regex {
     return getAutomaton(root, 0, isAnchored ? Scan.FORWARD : Scan.UNANCHORED_FORWARD);
   }
 
-  @Nullable GreedyProgram findGreedyProgram() {
-    return greedyProgram.get().orElse(null);
-  }
-
   /** Returns a matcher for one batch of texts. */
   public RegexMatcher createMatcher() {
-    return new RegexMatcher(this);
+    return new RegexMatcher(this, greedyProgram.get().orElse(null));
   }
 
   /** Omits the first {@code skippedCount} items of a sequence, or iterations of a repetition. */

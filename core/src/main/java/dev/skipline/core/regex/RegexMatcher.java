@@ -54,13 +54,14 @@ public final class RegexMatcher {
   private int searchStart;
   private boolean hasGroupOffsets;
 
-  RegexMatcher(Regex regex) {
+  /** {@code program} is that of {@code regex}, or null to use only the automata. */
+  RegexMatcher(Regex regex, @Nullable GreedyProgram program) {
     this.regex = regex;
     forward = regex.getAutomaton(regex.root, 0, Scan.FORWARD);
     offsets = new int[2 * regex.getGroupCount() + 2];
     Arrays.fill(offsets, -1);
     isAnchoredAtEnd = regex.isAnchoredAtEnd();
-    program = regex.findGreedyProgram();
+    this.program = program;
     programAutomata = program == null ? new Dfa[0] : program.listAutomata(regex);
   }
 
@@ -88,7 +89,10 @@ public final class RegexMatcher {
     GreedyProgram greedy = text.end - text.start <= MAX_GREEDY_TEXT_BYTES ? program : null;
     boolean isAnchored = regex.isAnchoredAtStart();
     for (int from = searchStart;
-        greedy != null && !isAnchored && failedAttemptCount < MAX_FAILED_ATTEMPTS; ) {
+        greedy != null
+            && !isAnchored
+            && from <= text.end
+            && failedAttemptCount < MAX_FAILED_ATTEMPTS; ) {
       int start = greedy.findCandidate(text, from);
       if (start >= text.end) {
         return false;

@@ -8,8 +8,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * A condition that filters test before a pattern: each string that matches has consecutive bytes
- * of which the one at index {@code i} is in {@code sets.get(i)}.
+ * A condition that filters test before a pattern: each string that matches has consecutive bytes of
+ * which the one at index {@code i} is in {@code sets.get(i)}.
  *
  * @param sets at most {@link #MAX_LENGTH} sets of unsigned bytes; none if nothing is known
  */

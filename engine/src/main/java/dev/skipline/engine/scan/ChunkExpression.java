@@ -1,6 +1,5 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.vector.LongVector;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.error.SqlException;
@@ -9,6 +8,7 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
@@ -209,7 +209,10 @@ final class ChunkExpression {
         source instanceof WidenedCodes
             ? 1
             : Math.ceilDiv(
-                source.getCodeCount(), textColumns.isEmpty() || source instanceof WindowCodes ? 1 : TEXT_RANDOM_ACCESS_COST),
+                source.getCodeCount(),
+                textColumns.isEmpty() || source instanceof WindowCodes
+                    ? 1
+                    : TEXT_RANDOM_ACCESS_COST),
         () -> {
           Vector dictionary = source.readDictionary();
           return compileEvaluator(List.of()).evaluate(_ -> dictionary, dictionary.size());
@@ -354,7 +357,9 @@ final class ChunkExpression {
 
   /** Like {@link #readTransient}, as {@link NumericTextReader} words if the chunk allows that. */
   @Nullable LongVector readNumericText(RowBlock block) {
-    return numericText != null && numericText.prepareChunk(block.getCount()) ? numericText.readWords(block) : null;
+    return numericText != null && numericText.prepareChunk(block.getCount())
+        ? numericText.readWords(block)
+        : null;
   }
 
   private Vector evaluateBlock(RowBlock block, BiFunction<ColumnReader, RowBlock, Vector> read) {

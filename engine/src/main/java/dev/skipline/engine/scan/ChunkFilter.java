@@ -1,18 +1,17 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.vector.VectorList;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
-import dev.skipline.core.filter.TextPreimages;
 import dev.skipline.core.join.KeyIndex;
 import dev.skipline.core.join.KeySet;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.CodeSet;
 import dev.skipline.storage.synopsis.Pruner;

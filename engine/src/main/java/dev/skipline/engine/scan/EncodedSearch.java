@@ -56,8 +56,9 @@ final class EncodedSearch {
   void retainMatches(RowSelection selection, Consumer<RowSelection> evaluation) {
     int rowCount = selection.countRows();
     ColumnChunk chunk = column.accessPages(0);
+    // A dictionary is searched once for all chunks that share it.
+    TextSearch chunkSearch = chunk.getCodeCount() == 0 ? findSearch(rowCount) : null;
     PackedText text = chunk.findPackedText();
-    TextSearch chunkSearch = text != null || chunk.getCodeCount() == 0 ? findSearch(rowCount) : null;
     if (chunkSearch == null
         || !(text == null
             ? searchCompressed(chunkSearch, selection, rowCount, evaluation)

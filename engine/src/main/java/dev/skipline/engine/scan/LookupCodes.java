@@ -1,12 +1,12 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.vector.LongVector;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.join.ArrayElements;
 import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.join.KeyLookup;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
 import java.util.List;

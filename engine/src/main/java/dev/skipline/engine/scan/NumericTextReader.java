@@ -1,8 +1,11 @@
 package dev.skipline.engine.scan;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.collect.NumericText;
@@ -12,6 +15,7 @@ import dev.skipline.storage.encoding.PatternSums;
 import dev.skipline.storage.encoding.TextPattern;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,10 @@ final class NumericTextReader {
 
   private final ColumnReader column;
   private final Slice slice;
+
+  /** The digits of the slice that {@code right} keeps. */
+  private final long suffixMask;
+
   private final ScanWorkerMemory.Charge charge;
   private @Nullable TextPattern pattern;
   private int rowsUntilTables;
@@ -34,7 +42,9 @@ final class NumericTextReader {
   private long[] words = {};
   private boolean[] nulls = {};
 
-  private NumericTextReader(ColumnReader column, Slice slice, ScanWorkerMemory memory) {
+  private NumericTextReader(
+      ColumnReader column, Slice slice, long suffixMask, ScanWorkerMemory memory) {
+    this.suffixMask = suffixMask;
     this.column = column;
     this.slice = slice;
     charge = memory.createCharge();
@@ -42,11 +52,20 @@ final class NumericTextReader {
 
   /** Returns null if {@code expression} is neither a column of strings nor a slice of one. */
   static @Nullable NumericTextReader create(Expression expression, ChunkReader reader) {
-    Slice slice = Slice.match(expression);
-    slice = slice == null ? new Slice(expression, 0, TextPattern.MAX_LENGTH) : slice;
+    Expression sliced = expression;
+    long suffixMask = -1L;
+    if (expression instanceof Call(String function, List<Expression> arguments, _)
+        && function.equals("right")
+        && arguments.get(1) instanceof Constant(Long count, _)
+        && count >= 0) {
+      sliced = arguments.getFirst();
+      suffixMask = count < NumericText.MAX_LENGTH ? (1L << (DIGIT_BITS * count)) - 1 : -1L;
+    }
+    Slice slice = Slice.match(sliced);
+    slice = slice == null ? new Slice(sliced, 0, TextPattern.MAX_LENGTH) : slice;
     return slice.text() instanceof ColumnReference column
             && column.type().getRepresentation() == Representation.TEXT
-        ? new NumericTextReader(reader.getColumn(column), slice, reader.getMemory())
+        ? new NumericTextReader(reader.getColumn(column), slice, suffixMask, reader.getMemory())
         : null;
   }
 
@@ -76,8 +95,8 @@ final class NumericTextReader {
     nulls = BooleanArrays.grow(nulls, count, 0);
     charge.declareBytes((long) Long.BYTES * words.length + nulls.length);
     text.computeSums(requireNonNull(sums), block.toChunkRows(), 0, words, nulls);
-    if (text.getPattern().getMinLength() < getEnd(text.getPattern())) {
-      removePadding(words, count);
+    if (suffixMask != -1L || text.getPattern().getMinLength() < getEnd(text.getPattern())) {
+      removePadding(words, count, suffixMask);
     }
     return new LongVector(count, words, text.hasNulls() ? nulls : null);
   }
@@ -108,9 +127,9 @@ final class NumericTextReader {
     return symbol == 0 ? 0 : NumericText.packText(new byte[] {(byte) symbol}, 0, 1);
   }
 
-  private static void removePadding(long[] words, int count) {
+  private static void removePadding(long[] words, int count, long mask) {
     for (int row = 0; row < count; row++) {
-      words[row] >>>= Long.numberOfTrailingZeros(words[row]) & -DIGIT_BITS;
+      words[row] = words[row] >>> (Long.numberOfTrailingZeros(words[row]) & -DIGIT_BITS) & mask;
     }
   }
 }

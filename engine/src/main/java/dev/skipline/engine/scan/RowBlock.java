@@ -1,11 +1,11 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.ChunkRows;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.storage.encoding.BitmapKernels;
+import dev.skipline.storage.encoding.ChunkRows;
 import org.jspecify.annotations.Nullable;
 
 /** Selected rows of a chunk, usually few enough for their decoded columns to stay in the cache. */

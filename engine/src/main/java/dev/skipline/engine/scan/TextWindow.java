@@ -116,8 +116,7 @@ final class TextWindow {
       case "=", "<>", "<", "<=", ">", ">=", "in" -> addPrefix(text, findMaxLength(parameters) + 1);
       case "substring", "regexp_substr", "regexp_match" ->
           parameters.size() == 1
-              && addMatches(
-                  TextSearch.match(new Call("~", call.arguments(), DataType.BOOLEAN)));
+              && addMatches(TextSearch.match(new Call("~", call.arguments(), DataType.BOOLEAN)));
       default -> addMatches(TextSearch.match(call));
     };
   }

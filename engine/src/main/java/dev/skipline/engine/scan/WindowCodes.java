@@ -3,12 +3,12 @@ package dev.skipline.engine.scan;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.PackedText;
 import dev.skipline.storage.encoding.PatternSums;
 import dev.skipline.storage.encoding.TextPattern;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -141,7 +141,9 @@ final class WindowCodes implements CodedValues {
     this.column = column;
   }
 
-  /** Returns whether {@code rowCount} rows of the current chunk have fewer codes than are stored. */
+  /**
+   * Returns whether {@code rowCount} rows of the current chunk have fewer codes than are stored.
+   */
   boolean prepareChunk(int rowCount) {
     rowsUntilAnalysis = Math.max(0, rowsUntilAnalysis - rowCount);
     text = rowsUntilAnalysis > 0 ? null : column.accessPages(0).findPackedText();

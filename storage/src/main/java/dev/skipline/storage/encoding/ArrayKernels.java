@@ -145,11 +145,44 @@ public final class ArrayKernels {
     }
   }
 
-  /** Shifts the {@code width} bits of {@code words[i]} from bit {@code shift} into {@code output[i]}. */
+  /**
+   * Shifts the {@code width} bits of {@code words[i]} from bit {@code shift} into {@code
+   * output[i]}.
+   */
   static void appendFields(long[] words, int count, int shift, int width, int[] output) {
     int mask = (1 << width) - 1;
     for (int i = 0; i < count; i++) {
       output[i] = output[i] << width | ((int) (words[i] >>> shift) & mask);
+    }
+  }
+
+  static void gatherInts(int[] indexes, int count, int[] table) {
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector.fromArray(INTS, table, 0, indexes, i).intoArray(indexes, i);
+    }
+    for (; i < count; i++) {
+      indexes[i] = table[indexes[i]];
+    }
+  }
+
+  /** Adds the element of {@code table} at each of {@code indexes} to that of {@code sums}. */
+  static void addGathered(int[] indexes, int count, long[] table, long[] sums) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector.fromArray(LONGS, table, 0, indexes, i)
+          .add(LongVector.fromArray(LONGS, sums, i))
+          .intoArray(sums, i);
+    }
+    for (; i < count; i++) {
+      sums[i] += table[indexes[i]];
+    }
+  }
+
+  /** Writes the bits of each of {@code words} that {@code mask} has after a right shift. */
+  static void extractFields(long[] words, int count, int shift, int mask, int[] output) {
+    for (int i = 0; i < count; i++) {
+      output[i] = (int) (words[i] >>> shift) & mask;
     }
   }
 

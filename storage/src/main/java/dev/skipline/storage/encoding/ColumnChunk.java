@@ -1,7 +1,7 @@
 package dev.skipline.storage.encoding;
 
-import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.filter.Domain;
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +135,8 @@ public interface ColumnChunk {
   int findFrequentCode();
 
   /**
-   * Like {@link #retainMatches}, for the strings that contain {@code required}. Other rows stay too, unless the encoding can rule them out without decoding them.
+   * Like {@link #retainMatches}, for the strings that contain {@code required}. Other rows stay
+   * too, unless the encoding can rule them out without decoding them.
    */
   default long retainPossibleSuperstrings(RequiredBytes required, long pages, long[] bitmap) {
     return pages;

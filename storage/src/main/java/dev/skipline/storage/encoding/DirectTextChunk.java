@@ -1,13 +1,10 @@
 package dev.skipline.storage.encoding;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.BitSet;
-import dev.skipline.core.regex.RequiredBytes;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
@@ -83,7 +80,9 @@ final class DirectTextChunk extends CodedChunk {
     byte[] high = bounds[bounds.length - 1];
     int length = Arrays.mismatch(low, high);
     // The upper bound of a prefix differs from it by one in the last byte.
-    if (length < low.length && length == high.length - 1 && high[length] == (byte) (low[length] + 1)) {
+    if (length < low.length
+        && length == high.length - 1
+        && high[length] == (byte) (low[length] + 1)) {
       length++;
     }
     return RequiredBytes.of(

@@ -1,9 +1,9 @@
 package dev.skipline.storage.encoding;
 
-import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
 import java.util.function.Supplier;

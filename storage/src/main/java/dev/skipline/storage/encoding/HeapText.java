@@ -1,9 +1,9 @@
 package dev.skipline.storage.encoding;
 
-import dev.skipline.core.regex.RequiredBytes;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.storage.io.ByteCursor;

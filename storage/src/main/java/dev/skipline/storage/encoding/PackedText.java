@@ -5,7 +5,9 @@ import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Computes on the rows of a column chunk as the words of a {@link TextPattern}, without strings. */
+/**
+ * Computes on the rows of a column chunk as the words of a {@link TextPattern}, without strings.
+ */
 public final class PackedText {
   /** Writes one word of each row to an array that has a page of slack. */
   interface WordReader {

@@ -17,7 +17,7 @@ public final class PatternAutomaton {
 
   private static final int MAX_STATE_COUNT = 128;
 
-  private record Step(int word, int shift, int width, byte[] nextStates) {}
+  private record Step(int word, int shift, int width, int[] nextStates) {}
 
   private final List<Step> steps;
 
@@ -58,7 +58,8 @@ public final class PatternAutomaton {
       if (isLast) {
         byte[] outcomes = new byte[states.size()];
         for (int state = 0; state < outcomes.length; state++) {
-          outcomes[state] = (byte) (automaton.isAccepting(states.getInt(state)) == expected ? 1 : 0);
+          outcomes[state] =
+              (byte) (automaton.isAccepting(states.getInt(state)) == expected ? 1 : 0);
         }
         for (int index = 0; index < table.length; index++) {
           table[index] = outcomes[table[index]];
@@ -68,7 +69,7 @@ public final class PatternAutomaton {
       if (states.size() == 1) {
         steps.clear();
         if (isLast) {
-          steps.add(new Step(0, 0, 0, new byte[] {table[0]}));
+          steps.add(new Step(0, 0, 0, new int[] {table[0]}));
         }
       } else {
         steps.add(
@@ -115,12 +116,14 @@ public final class PatternAutomaton {
     return extended;
   }
 
-  /** Moves the entries of each state to {@code state << width}, in a table of 2^n entries. */
-  private static byte[] alignRows(byte[] table, int stateCount, int width) {
-    byte[] aligned = new byte[Integer.highestOneBit(2 * stateCount - 1) << width];
+  /** Moves the entries of each state to {@code state << width}. */
+  private static int[] alignRows(byte[] table, int stateCount, int width) {
+    int[] aligned = new int[stateCount << width];
     int rowLength = table.length / stateCount;
     for (int state = 0; state < stateCount; state++) {
-      System.arraycopy(table, state * rowLength, aligned, state << width, rowLength);
+      for (int field = 0; field < rowLength; field++) {
+        aligned[(state << width) + field] = table[state * rowLength + field];
+      }
     }
     return aligned;
   }
@@ -139,14 +142,8 @@ public final class PatternAutomaton {
     for (Step step : steps) {
       if (step.word == word) {
         ArrayKernels.appendFields(values, count, step.shift, step.width, states);
-        lookUpStates(states, count, step.nextStates);
+        ArrayKernels.gatherInts(states, count, step.nextStates);
       }
-    }
-  }
-
-  private static void lookUpStates(int[] indexes, int count, byte[] table) {
-    for (int i = 0; i < count; i++) {
-      indexes[i] = table[indexes[i] & (table.length - 1)];
     }
   }
 }

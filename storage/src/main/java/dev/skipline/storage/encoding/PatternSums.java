@@ -1,5 +1,6 @@
 package dev.skipline.storage.encoding;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,12 +12,11 @@ import java.util.stream.IntStream;
 public final class PatternSums {
   private record GroupTable(int shift, long[] sums) {}
 
-  private static final GroupTable ZERO = new GroupTable(0, new long[1]);
-
   /** By word, the groups whose sum varies. */
   private final List<List<GroupTable>> tables = new ArrayList<>();
 
   private long constant;
+  private int[] fields = {};
 
   public PatternSums(TextPattern pattern, TextPattern.Terms terms) {
     for (int group = 0; group < pattern.getGroupCount(); group++) {
@@ -39,7 +39,9 @@ public final class PatternSums {
 
   private static boolean isVarying(TextPattern pattern, TextPattern.Terms terms, int position) {
     long first = terms.getTerm(position, pattern.getSymbol(position, 0));
-    return pattern.listSymbols(position).anyMatch(symbol -> terms.getTerm(position, symbol) != first);
+    return pattern
+        .listSymbols(position)
+        .anyMatch(symbol -> terms.getTerm(position, symbol) != first);
   }
 
   /** Returns the part of the sum that all strings share. */
@@ -53,24 +55,10 @@ public final class PatternSums {
 
   /** Adds the terms of the groups in word number {@code word}, whose values are given. */
   void addWord(int word, long[] values, int count, long[] sums) {
-    List<GroupTable> groups = tables.get(word);
-    for (int index = 0; index < groups.size(); index += 2) {
-      GroupTable second = index + 1 < groups.size() ? groups.get(index + 1) : ZERO;
-      addGroups(groups.get(index), second, values, count, sums);
-    }
-  }
-
-  private static void addGroups(
-      GroupTable first, GroupTable second, long[] values, int count, long[] sums) {
-    long[] firstSums = first.sums;
-    long[] secondSums = second.sums;
-    int firstShift = first.shift;
-    int secondShift = second.shift;
-    for (int i = 0; i < count; i++) {
-      long value = values[i];
-      sums[i] +=
-          firstSums[(int) (value >>> firstShift) & (firstSums.length - 1)]
-              + secondSums[(int) (value >>> secondShift) & (secondSums.length - 1)];
+    fields = IntArrays.grow(fields, count, 0);
+    for (GroupTable group : tables.get(word)) {
+      ArrayKernels.extractFields(values, count, group.shift, group.sums.length - 1, fields);
+      ArrayKernels.addGathered(fields, count, group.sums, sums);
     }
   }
 }

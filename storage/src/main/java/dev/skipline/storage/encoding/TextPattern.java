@@ -1,9 +1,9 @@
 package dev.skipline.storage.encoding;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import dev.skipline.storage.io.ByteSink;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An order-preserving mapping between short strings and integers, for identifiers such as phone

@@ -2,19 +2,21 @@ package dev.skipline.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Bytes;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.RandomColumns;
+import dev.skipline.storage.encoding.ChunkRows;
 import dev.skipline.storage.encoding.CodeSet;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.encoding.PackedText;
+import dev.skipline.storage.encoding.PatternSums;
+import dev.skipline.storage.encoding.TextPattern;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,7 +44,7 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
       checkGather(chunk.get(), drawRows());
       checkSelection(chunk.get());
       if (expected instanceof TextVector text) {
-        checkSubstringSearch(chunk.get(), text);
+        checkPackedText(chunk.get(), text);
       }
       checkFilter(chunk.get(), generator.createDomain(expected));
     }
@@ -130,24 +132,30 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
         });
   }
 
-  /** The search is exact on pattern-encoded strings. */
-  private void checkSubstringSearch(ColumnChunk chunk, TextVector text) {
-    SplittableRandom random = generator.getRandom();
-    IntFunction<byte[]> strings =
-        row ->
-            text.isNull(row)
-                ? new byte[0]
-                : Arrays.copyOfRange(text.bytes(), text.starts()[row], text.ends()[row]);
-    byte[] source = Bytes.concat(strings.apply(random.nextInt(text.size())), new byte[] {'1'});
-    int start = random.nextInt(source.length);
-    byte[] substring =
-        Arrays.copyOfRange(
-            source, start, Math.min(source.length, start + (1 << random.nextInt(6))));
-    if (chunk.toString().startsWith("text pattern")) {
-      checkRetention(
-          row -> Bytes.indexOf(strings.apply(row), substring) >= 0,
-          (pages, bitmap) -> chunk.retainPossibleSuperstrings(substring, pages, bitmap));
+  /** The sums of packed text are those of its strings. */
+  private void checkPackedText(ColumnChunk chunk, TextVector text) {
+    PackedText packed = chunk.findPackedText();
+    if (packed == null) {
+      return;
     }
+    int rowCount = text.size();
+    TextPattern.Terms terms = (position, symbol) -> symbol * (31L * position + 1);
+    long[] sums = new long[rowCount];
+    packed.computeSums(
+        new PatternSums(packed.getPattern(), terms),
+        ChunkRows.ofList(IntStream.range(0, rowCount).toArray(), rowCount),
+        -1,
+        sums,
+        null);
+    long[] expectedSums = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      expectedSums[row] = text.isNull(row) ? -1 : 0;
+      for (int position = 0; !text.isNull(row) && position < text.getLength(row); position++) {
+        expectedSums[row] +=
+            terms.getTerm(position, text.bytes()[text.starts()[row] + position] & 0xFF);
+      }
+    }
+    assertThat(Arrays.mismatch(sums, expectedSums)).as("the first wrong sum").isEqualTo(-1);
   }
 
   private void checkFilter(ColumnChunk chunk, Domain domain) {
