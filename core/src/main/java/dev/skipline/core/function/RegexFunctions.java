@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.regex.Regex;
 import dev.skipline.core.regex.RegexMatcher;
 import dev.skipline.core.task.Cancellation;
@@ -42,11 +43,12 @@ final class RegexFunctions {
     defineTest(registry, "~*", "i", TEXT, TEXT);
     defineTest(registry, "regexp_like", "", TEXT, TEXT);
     defineTest(registry, "regexp_like", "", TEXT, TEXT, TEXT);
-    defineSelection(registry, "substring", "tp", RegexFunctions::findFirstGroup);
+    defineExtraction(registry, "substring", 1);
+    defineExtraction(registry, "regexp_substr", 0);
     defineFamily(registry, "regexp_match", TEXT_ARRAY, "tp|f", RegexFunctions::listGroups);
     defineFamily(registry, "regexp_split_to_array", TEXT_ARRAY, "tp|f", RegexFunctions::splitText);
     defineFamily(registry, "regexp_count", DataType.INTEGER, "tp|sf", RegexFunctions::countMatches);
-    defineSelection(registry, "regexp_substr", "tp|snfg", Search::findSelectedGroup);
+    defineSelection(registry, "regexp_substr", "tps|nfg", Search::findSelectedGroup);
     defineFamily(
         registry, "regexp_instr", DataType.INTEGER, "tp|snefg", RegexFunctions::getPosition);
     for (String signature : List.of("tpr|f", "tprs|nf")) {
@@ -112,6 +114,49 @@ final class RegexFunctions {
             });
   }
 
+  /** Defines a function that returns {@code group} of the first match, or without one all of it. */
+  private static void defineExtraction(FunctionRegistry registry, String name, int group) {
+    registry
+        .define(name, TEXT, TEXT)
+        .withConstants(1)
+        .asKernelFactory(call -> {
+          Regex regex = compileRegex(call, "");
+          return (arguments, rowCount) ->
+              regex
+                  .createMatcher()
+                  .extractGroup(
+                      (TextVector) arguments[0], rowCount, Math.min(group, regex.getGroupCount()));
+        });
+  }
+
+  /**
+   * Returns a kernel that copies no text if {@code call} replaces a match of the whole text by one
+   * of its groups, which every match has. Otherwise returns null.
+   */
+  private static @Nullable Kernel createGroupReplacement(Call call, Regex regex) {
+    if (!call.function().equals("regexp_replace")
+        || call.arguments().size() != 3
+        || !(call.arguments().get(2) instanceof Constant(String replacement, _))
+        || !replacement.matches("\\\\[1-9]")) {
+      return null;
+    }
+    int group = replacement.charAt(1) - '0';
+    if (!regex.isAnchoredAtStart() || !regex.isAnchoredAtEnd() || !regex.isGroupRequired(group)) {
+      return null;
+    }
+    return (arguments, rowCount) -> {
+      TextVector text = (TextVector) arguments[0];
+      TextVector groups = regex.createMatcher().extractGroup(text, rowCount, group);
+      for (int row = 0; row < rowCount; row++) {
+        if (groups.isNull(row)) {
+          groups.starts()[row] = text.starts()[row];
+          groups.ends()[row] = text.ends()[row];
+        }
+      }
+      return Kernels.shareValues(groups, rowCount, text.nulls());
+    };
+  }
+
   private static void defineTest(
       FunctionRegistry registry, String name, String fixedFlags, TypeKind... parameters) {
     boolean hasFlags = parameters.length == 3;
@@ -169,6 +214,10 @@ final class RegexFunctions {
             String flags = flagsIndex < 0 ? "" : getConstantText(call, flagsIndex);
             Regex regex = compileRegex(call, flags);
             boolean isGlobal = flags.contains("g");
+            Kernel groupReplacement = createGroupReplacement(call, regex);
+            if (groupReplacement != null) {
+              return groupReplacement;
+            }
             return (arguments, rowCount) -> {
               Search search = new Search(regex, arguments, letters, isGlobal);
               return kernelFactory
@@ -272,11 +321,6 @@ final class RegexFunctions {
     String decodeRange(int rangeStart, int rangeEnd) {
       return new String(bytes, rangeStart, rangeEnd - rangeStart, UTF_8);
     }
-  }
-
-  private static int findFirstGroup(Search search) {
-    int group = Math.min(1, search.groupCount);
-    return search.findMatch(1) && search.matcher.getStart(group) >= 0 ? group : -1;
   }
 
   /** Returns the groups, or the whole match if the pattern has none. */

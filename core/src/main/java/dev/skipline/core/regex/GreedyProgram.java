@@ -1,14 +1,20 @@
 package dev.skipline.core.regex;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.common.primitives.Bytes;
+import dev.skipline.core.regex.GreedyStep.GroupBound;
+import dev.skipline.core.regex.GreedyStep.Literal;
+import dev.skipline.core.regex.GreedyStep.Node;
+import dev.skipline.core.regex.GreedyStep.Remainder;
+import dev.skipline.core.regex.GreedyStep.Run;
 import dev.skipline.core.regex.RegexNode.Characters;
 import dev.skipline.core.regex.RegexNode.Repetition;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.type.ByteWords;
+import dev.skipline.core.vector.TextVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,31 +35,7 @@ final class GreedyProgram {
 
   private static final int MAX_STEP_COUNT = 64;
 
-  /**
-   * A part of the pattern. A call of this interface in the loop would cost more than most steps.
-   */
-  private sealed interface Step {}
-
-  private record Literal(byte[] bytes) implements Step {}
-
-  /** The bytes or nothing. Unless {@code groupNumber} is 0, they are that group. */
-  private record OptionalLiteral(byte[] bytes, int groupNumber) implements Step {}
-
-  /** {@code needsDecoding} if characters outside {@code members} and ASCII can extend the run. */
-  private record Run(ByteClass members, int minCount, int maxCount, boolean needsDecoding)
-      implements Step {}
-
-  /** All remaining text, of which there must be {@code minCount} bytes. */
-  private record Remainder(int minCount) implements Step {}
-
-  private record Anchor(boolean isEnd) implements Step {}
-
-  private record GroupBound(int offsetIndex) implements Step {}
-
-  /** The longest match of a node without groups. */
-  private record Node(RegexNode node) implements Step {}
-
-  private final Step[] steps;
+  private final GreedyStep[] steps;
 
   /** By step, the result of the program if that step does not match. */
   private final int[] failures;
@@ -62,7 +44,7 @@ final class GreedyProgram {
   private final @Nullable ByteClass skippedBytes;
 
   private GreedyProgram(Compiler compiler) {
-    steps = compiler.steps.toArray(Step[]::new);
+    steps = compiler.steps.toArray(GreedyStep[]::new);
     failures = compiler.failures.toIntArray();
     RangeSet<Integer> first = compiler.firstCharacters;
     skippedBytes =
@@ -71,23 +53,13 @@ final class GreedyProgram {
             : new ByteClass(first.complement(), true);
   }
 
-  /** Returns null if {@code root} has no such program. */
-  static @Nullable GreedyProgram compilePattern(RegexNode root) {
-    Compiler compiler = new Compiler();
+  /** Returns null if {@code regex} has no such program. */
+  static @Nullable GreedyProgram compilePattern(Regex regex) {
+    Compiler compiler = new Compiler(regex);
+    RegexNode root = regex.root;
     return !root.prefersShortest() && !root.traits.isMixed() && compiler.addNode(root)
         ? new GreedyProgram(compiler)
         : null;
-  }
-
-  /** Returns the automaton of each step, or null for a step that needs none. */
-  @Nullable Dfa[] listAutomata(Regex regex) {
-    @Nullable Dfa[] automata = new Dfa[steps.length];
-    for (int index = 0; index < steps.length; index++) {
-      if (steps[index] instanceof Node(RegexNode node)) {
-        automata[index] = regex.getAutomaton(node, 0, Regex.Scan.FORWARD);
-      }
-    }
-    return automata;
   }
 
   /** Returns the first offset from {@code from} on at which a match may start, or -1 if unknown. */
@@ -99,60 +71,58 @@ final class GreedyProgram {
    * Returns the end of the match at {@code start}, {@link #NO_MATCH} or {@link #UNDECIDED}, and
    * writes the bounds of group {@code i} to {@code offsets[2 * i]} and the next element.
    */
-  int findMatchEnd(Subject text, int start, @Nullable Dfa[] automata, int[] offsets) {
-    byte[] bytes = text.bytes;
-    int end = text.end;
+  int findMatchEnd(Subject text, int start, int[] offsets) {
     int position = start;
-    for (int index = 0; index < steps.length; index++) {
-      Step step = steps[index];
-      if (step instanceof Literal literal) {
-        position = skipLiteral(literal.bytes, bytes, position, end);
-      } else if (step instanceof Run run) {
-        position = skipRun(run, bytes, position, end);
-      } else if (step instanceof GroupBound bound) {
-        offsets[bound.offsetIndex] = position;
-      } else if (step instanceof Anchor anchor) {
-        position = position == (anchor.isEnd ? end : text.start) ? position : NO_MATCH;
-      } else if (step instanceof Remainder remainder) {
-        position = end - position >= remainder.minCount ? end : NO_MATCH;
-      } else if (step instanceof OptionalLiteral option) {
-        int next = skipLiteral(option.bytes, bytes, position, end);
-        if (option.groupNumber > 0) {
-          offsets[2 * option.groupNumber] = next < 0 ? -1 : position;
-          offsets[2 * option.groupNumber + 1] = next;
-        }
-        position = Math.max(position, next);
+    for (int index = 0; index < steps.length && position >= 0; index++) {
+      if (!(steps[index] instanceof GroupBound(int offsetIndex, boolean endsOptionalGroup))) {
+        position = GreedyStep.limitFailure(steps[index].advance(text, position), failures[index]);
+      } else if (endsOptionalGroup && offsets[offsetIndex - 1] == position) {
+        offsets[offsetIndex - 1] = -1;
+        offsets[offsetIndex] = -1;
       } else {
-        position = requireNonNull(automata[index]).findForwardEnd(text, position, end, false);
-      }
-      if (position < 0) {
-        return Math.min(position, failures[index]);
+        offsets[offsetIndex] = position;
       }
     }
     return position;
   }
 
-  private static int skipLiteral(byte[] literal, byte[] bytes, int start, int end) {
-    int next = start + literal.length;
-    boolean isEqual =
-        next <= end
-            && bytes[start] == literal[0]
-            && (literal.length == 1
-                || Arrays.equals(literal, 0, literal.length, bytes, start, next));
-    return isEqual ? next : NO_MATCH;
-  }
-
-  private static int skipRun(Run run, byte[] bytes, int start, int end) {
-    int limit = start + Math.min(end - start, run.maxCount);
-    int position = run.members.skipMembers(bytes, start, limit);
-    if (run.needsDecoding && position < limit && bytes[position] < 0) {
-      return UNDECIDED;
+  /**
+   * Attempts the first match of each row, one step for all rows at a time, and writes the bounds of
+   * {@code group} in it; the start is -1 if the group took no part. Returns by row the end of the
+   * match, {@link #NO_MATCH} if there is none anywhere, or {@link #UNDECIDED}.
+   */
+  int[] matchRows(
+      TextVector rows, int count, boolean isAnchored, int group, int[] starts, int[] ends) {
+    int[] positions = Arrays.copyOf(rows.starts(), count);
+    if (!isAnchored && skippedBytes != null) {
+      for (int row = 0; row < count; row++) {
+        int candidate = skippedBytes.skipMembers(rows.bytes(), positions[row], rows.ends()[row]);
+        positions[row] = candidate < rows.ends()[row] ? candidate : NO_MATCH;
+      }
     }
-    return position - start >= run.minCount ? position : NO_MATCH;
+    Arrays.fill(starts, 0, count, -1);
+    if (group == 0) {
+      System.arraycopy(positions, 0, starts, 0, count);
+    }
+    for (int index = 0; index < steps.length; index++) {
+      Cancellation.checkCurrent();
+      if (!(steps[index] instanceof GroupBound(int offsetIndex, boolean endsOptionalGroup))) {
+        steps[index].advanceRows(rows, positions, count, isAnchored ? failures[index] : UNDECIDED);
+      } else if (offsetIndex / 2 == group) {
+        System.arraycopy(positions, 0, offsetIndex % 2 == 0 ? starts : ends, 0, count);
+        for (int row = 0; endsOptionalGroup && row < count; row++) {
+          starts[row] = starts[row] == ends[row] ? -1 : starts[row];
+        }
+      }
+    }
+    if (group == 0) {
+      System.arraycopy(positions, 0, ends, 0, count);
+    }
+    return positions;
   }
 
   private static final class Compiler {
-    final List<Step> steps = new ArrayList<>();
+    final List<GreedyStep> steps = new ArrayList<>();
     final IntArrayList failures = new IntArrayList();
 
     /** The characters with which every match starts; null if they are not known. */
@@ -164,6 +134,15 @@ final class GreedyProgram {
      */
     private final RangeSet<Integer> laggingCharacters = TreeRangeSet.create();
 
+    private final Regex regex;
+
+    /** Whether other steps may precede these. */
+    private boolean isNested;
+
+    Compiler(Regex regex) {
+      this.regex = regex;
+    }
+
     /** Returns false if the program cannot match {@code node}. */
     boolean addNode(RegexNode node) {
       if (steps.size() > MAX_STEP_COUNT) {
@@ -173,19 +152,22 @@ final class GreedyProgram {
         case Characters characters -> addRun(characters, 1, 1);
         case Repetition repetition when repetition.body instanceof Characters characters ->
             addRun(characters, repetition.minCount, repetition.maxCount);
-        case RegexNode.Constraint constraint when constraint.boundary == Boundary.TEXT_START ->
-            addStep(new Anchor(false));
+        case RegexNode.Constraint constraint
+            when constraint.boundary == Boundary.TEXT_START
+                && regex.isAnchoredAtStart()
+                && !isNested
+                && hasOnlyGroupBounds() -> {}
         case RegexNode.Constraint constraint when constraint.boundary == Boundary.TEXT_END -> {
           laggingCharacters.clear();
-          addStep(new Anchor(true));
+          addStep(new Remainder(0, 0));
         }
         case RegexNode.Sequence sequence -> {
           return sequence.items.stream().allMatch(this::addNode);
         }
         case RegexNode.Group group -> {
-          addStep(new GroupBound(2 * group.number));
+          addStep(new GroupBound(2 * group.number, false));
           boolean isSupported = addNode(group.body);
-          addStep(new GroupBound(2 * group.number + 1));
+          addStep(new GroupBound(2 * group.number + 1, false));
           return isSupported;
         }
         default -> {
@@ -196,11 +178,12 @@ final class GreedyProgram {
     }
 
     private boolean addOtherNode(RegexNode node) {
-      Step option = findOptionalLiteral(node);
-      if (option == null && node.traits.hasGroup()) {
-        return false;
+      if (!addOptionalLiteral(node)) {
+        if (node.traits.hasGroup()) {
+          return false;
+        }
+        addStep(new Node(regex, node));
       }
-      addStep(option == null ? new Node(node) : option);
       for (RegexNode test : new Nfa(node, false).tests) {
         if (test instanceof Characters characters) {
           laggingCharacters.addAll(characters.codePoints);
@@ -209,26 +192,49 @@ final class GreedyProgram {
       return true;
     }
 
-    private static @Nullable Step findOptionalLiteral(RegexNode node) {
+    /** Returns false and adds nothing if {@code node} is no optional short literal. */
+    private boolean addOptionalLiteral(RegexNode node) {
       if (!(node instanceof Repetition option) || option.minCount != 0 || option.maxCount != 1) {
-        return null;
+        return false;
       }
       RegexNode.Group group = option.body instanceof RegexNode.Group body ? body : null;
-      Compiler body = new Compiler();
-      return body.addNode(group == null ? option.body : group.body)
-              && body.steps.size() == 1
-              && body.steps.getFirst() instanceof Literal literal
-          ? new OptionalLiteral(literal.bytes, group == null ? 0 : group.number)
-          : null;
+      Compiler body = new Compiler(regex);
+      body.isNested = true;
+      if (!body.addNode(group == null ? option.body : group.body)
+          || body.steps.size() != 1
+          || !(body.steps.getFirst() instanceof Literal literal)
+          || literal.isOptional()) {
+        return false;
+      }
+      if (group != null) {
+        addStep(new GroupBound(2 * group.number, false));
+      }
+      addStep(new Literal(literal.word(), literal.length(), true));
+      if (group != null) {
+        addStep(new GroupBound(2 * group.number + 1, true));
+      }
+      return true;
     }
 
-    private void addStep(Step step) {
+    private boolean hasOnlyGroupBounds() {
+      return steps.stream().allMatch(GroupBound.class::isInstance);
+    }
+
+    private void addStep(GreedyStep step) {
       int failure = laggingCharacters.isEmpty() ? NO_MATCH : UNDECIDED;
-      if (step instanceof Literal literal
+      if (step instanceof Literal(long word, int length, boolean isOptional)
+          && !isOptional
           && !steps.isEmpty()
           && steps.getLast() instanceof Literal previous
+          && !previous.isOptional()
+          && previous.length() + length <= Long.BYTES
           && failures.topInt() == failure) {
-        steps.set(steps.size() - 1, new Literal(Bytes.concat(previous.bytes, literal.bytes)));
+        steps.set(
+            steps.size() - 1,
+            new Literal(
+                previous.word() + ((word - Long.MIN_VALUE) >>> (Byte.SIZE * previous.length())),
+                previous.length() + length,
+                false));
       } else {
         steps.add(step);
         failures.add(failure);
@@ -237,7 +243,7 @@ final class GreedyProgram {
 
     private void addRun(Characters characters, int minCount, int maxCount) {
       RangeSet<Integer> set = characters.codePoints;
-      if (minCount > 0 && steps.stream().allMatch(GroupBound.class::isInstance)) {
+      if (minCount > 0 && hasOnlyGroupBounds()) {
         firstCharacters = set;
       }
       if (minCount > 0 && set.asRanges().stream().noneMatch(laggingCharacters::intersects)) {
@@ -249,11 +255,13 @@ final class GreedyProgram {
       }
     }
 
-    private static Step createRun(Characters characters, int minCount, int maxCount) {
+    private static GreedyStep createRun(Characters characters, int minCount, int maxCount) {
       RangeSet<Integer> set = characters.codePoints;
       int codePoint = characters.findSoleCodePoint();
-      if (codePoint >= 0 && minCount == maxCount) {
-        return new Literal(Character.toString(codePoint).repeat(minCount).getBytes(UTF_8));
+      if (codePoint >= 0 && maxCount == 1) {
+        byte[] bytes = Character.toString(codePoint).getBytes(UTF_8);
+        return new Literal(
+            ByteWords.readPrefix(bytes, 0, bytes.length), bytes.length, minCount == 0);
       }
       // Bytes can stand for characters if their number does not matter.
       boolean takesAllBytes =
@@ -261,7 +269,7 @@ final class GreedyProgram {
               && minCount <= 1
               && maxCount == Repetition.UNBOUNDED;
       return takesAllBytes && set.encloses(Range.closed(0, Character.MAX_CODE_POINT))
-          ? new Remainder(minCount)
+          ? new Remainder(minCount, Integer.MAX_VALUE)
           : new Run(
               new ByteClass(set, takesAllBytes),
               minCount,

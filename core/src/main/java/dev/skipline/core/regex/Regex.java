@@ -59,7 +59,7 @@ public final class Regex {
     isAnchored = RegexBounds.isAnchored(root, Boundary.TEXT_START);
     groupCount = parser.groupCount;
     greedyProgram =
-        Suppliers.memoize(() -> Optional.ofNullable(GreedyProgram.compilePattern(root)));
+        Suppliers.memoize(() -> Optional.ofNullable(GreedyProgram.compilePattern(this)));
     alphabet = new Alphabet(parser.characterSets);
   }
 
@@ -74,6 +74,11 @@ public final class Regex {
 
   public boolean isAnchoredAtEnd() {
     return RegexBounds.isAnchored(root, Boundary.TEXT_END);
+  }
+
+  /** Whether group number {@code group} takes part in every match. */
+  public boolean isGroupRequired(int group) {
+    return RegexBounds.isGroupRequired(root, group);
   }
 
   /** Returns a bound on the characters of a match and one neighbor, which constraints can see. */

@@ -29,6 +29,16 @@ final class RegexBounds {
     };
   }
 
+  /** Whether every match of {@code node} has the group {@code number}; false if that is unknown. */
+  static boolean isGroupRequired(RegexNode node, int number) {
+    return switch (node) {
+      case RegexNode.Group group -> group.number == number || isGroupRequired(group.body, number);
+      case RegexNode.Sequence sequence ->
+          sequence.items.stream().anyMatch(item -> isGroupRequired(item, number));
+      default -> false;
+    };
+  }
+
   /** Returns the most characters of a match, or at least {@link Repetition#UNBOUNDED}. */
   static long findMaxLength(RegexNode node) {
     return switch (node) {

@@ -2,11 +2,12 @@ package dev.skipline.core.regex;
 
 import dev.skipline.core.regex.Regex.Scan;
 import dev.skipline.core.regex.RegexNode.Repetition;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.Utf8Text;
-import java.util.ArrayList;
+import dev.skipline.core.vector.ScratchArrays;
+import dev.skipline.core.vector.TextVector;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,17 +18,12 @@ import org.jspecify.annotations.Nullable;
  * into the text's array.
  */
 public final class RegexMatcher {
-  private static final int MAX_RECENT_AUTOMATA = 12;
-
   /** The failed greedy attempts per text, which keeps the time linear in its length. */
   private static final int MAX_FAILED_ATTEMPTS = 8;
 
   /** A greedy attempt does not check for cancellation. */
   private static final int MAX_GREEDY_TEXT_BYTES = 1 << 14;
 
-  private record RecentAutomaton(RegexNode node, int skippedCount, Scan scan, Dfa automaton) {}
-
-  private final List<RecentAutomaton> recentAutomata = new ArrayList<>(0);
   private final Regex regex;
   private final Subject text = new Subject();
 
@@ -38,7 +34,6 @@ public final class RegexMatcher {
 
   private final boolean isAnchoredAtEnd;
   private final @Nullable GreedyProgram program;
-  private final @Nullable Dfa[] programAutomata;
   private int failedAttemptCount;
 
   /** The start and end of the match and then of each group; -1 for a group that took no part. */
@@ -62,7 +57,6 @@ public final class RegexMatcher {
     Arrays.fill(offsets, -1);
     isAnchoredAtEnd = regex.isAnchoredAtEnd();
     this.program = program;
-    programAutomata = program == null ? new Dfa[0] : program.listAutomata(regex);
   }
 
   /** Starts on the text {@code bytes[start..end)}. */
@@ -77,6 +71,36 @@ public final class RegexMatcher {
     hasStarts = false;
     failedAttemptCount = isAnchoredAtEnd ? MAX_FAILED_ATTEMPTS : 0;
     searchStart = start;
+  }
+
+  /**
+   * Returns {@code group} of the first match in each row, which shares the bytes of {@code rows}.
+   * It is NULL without a match or if the group took no part in it.
+   */
+  public TextVector extractGroup(TextVector rows, int count, int group) {
+    int[] starts = ScratchArrays.takeUninitializedInts(count);
+    int[] ends = ScratchArrays.takeUninitializedInts(count);
+    boolean[] nulls = new boolean[count];
+    int[] results =
+        program == null || (isAnchoredAtEnd && !regex.isAnchoredAtStart())
+            ? null
+            : program.matchRows(rows, count, regex.isAnchoredAtStart(), group, starts, ends);
+    for (int row = 0; row < count; row++) {
+      int result = results == null ? GreedyProgram.UNDECIDED : results[row];
+      if (result == GreedyProgram.UNDECIDED && !rows.isNull(row)) {
+        Cancellation.checkCurrent(row);
+        setText(rows.bytes(), rows.starts()[row], rows.ends()[row]);
+        result = findNext() ? getEnd(0) : GreedyProgram.NO_MATCH;
+        starts[row] = result < 0 ? -1 : getStart(group);
+        ends[row] = result < 0 ? -1 : getEnd(group);
+      }
+      if ((result | starts[row]) < 0 || rows.isNull(row)) {
+        nulls[row] = true;
+        starts[row] = 0;
+        ends[row] = 0;
+      }
+    }
+    return new TextVector(count, rows.bytes(), starts, ends, nulls);
   }
 
   /** Makes the next match start at or after {@code offset}. Constraints still see earlier text. */
@@ -118,7 +142,7 @@ public final class RegexMatcher {
 
   private int matchGreedily(GreedyProgram greedy, int start) {
     Dfa.checkCancellation(text, text.end - start);
-    return greedy.findMatchEnd(text, start, programAutomata, offsets);
+    return greedy.findMatchEnd(text, start, offsets);
   }
 
   private boolean acceptMatch(int start, int end, boolean hasGroups) {
@@ -275,18 +299,8 @@ public final class RegexMatcher {
     }
   }
 
-  /** Finding an automaton in the expression's shared cache would take longer than a short scan. */
   private Dfa getAutomaton(RegexNode node, int skippedCount, Scan scan) {
-    for (RecentAutomaton recent : recentAutomata) {
-      if (recent.node == node && recent.skippedCount == skippedCount && recent.scan == scan) {
-        return recent.automaton;
-      }
-    }
-    Dfa automaton = regex.getAutomaton(node, skippedCount, scan);
-    if (recentAutomata.size() < MAX_RECENT_AUTOMATA) {
-      recentAutomata.add(new RecentAutomaton(node, skippedCount, scan, automaton));
-    }
-    return automaton;
+    return text.getAutomaton(regex, node, skippedCount, scan);
   }
 
   private boolean matchesRange(RegexNode node, int start, int end) {

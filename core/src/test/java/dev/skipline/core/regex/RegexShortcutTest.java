@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.function.LikePattern;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.VectorBuilder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Each faster form of a pattern must agree with its automata. */
@@ -28,7 +32,7 @@ class RegexShortcutTest {
     for (int iteration = 0; iteration < 4000; iteration++) {
       String pattern = generatePattern();
       Regex regex = new Regex(pattern, "");
-      programCount += GreedyProgram.compilePattern(regex.root) == null ? 0 : 1;
+      programCount += GreedyProgram.compilePattern(regex) == null ? 0 : 1;
       RegexMatcher actual = regex.createMatcher();
       RegexMatcher expected = new RegexMatcher(regex, null);
       for (int textIndex = 0; textIndex < 25; textIndex++) {
@@ -40,6 +44,33 @@ class RegexShortcutTest {
       }
     }
     assertThat(programCount).isGreaterThan(1000);
+  }
+
+  @Test
+  void extractionFindsTheFirstMatchOfTheAutomata() {
+    for (int iteration = 0; iteration < 4000; iteration++) {
+      String pattern = generatePattern();
+      Regex regex = new Regex(pattern, "");
+      List<String> texts =
+          Stream.generate(() -> random.nextInt(9) == 0 ? null : generateText(CHARACTERS, 9))
+              .limit(25)
+              .toList();
+      TextVector rows = (TextVector) VectorBuilder.buildVector(DataType.TEXT, texts);
+      int group = random.nextInt(regex.getGroupCount() + 1);
+      TextVector actual = regex.createMatcher().extractGroup(rows, rows.size(), group);
+      RegexMatcher matcher = new RegexMatcher(regex, null);
+      for (int row = 0; row < rows.size(); row++) {
+        matcher.setText(rows.bytes(), rows.starts()[row], rows.ends()[row]);
+        List<Integer> expected =
+            !rows.isNull(row) && matcher.findNext() && matcher.getStart(group) >= 0
+                ? List.of(matcher.getStart(group), matcher.getEnd(group))
+                : List.of();
+        assertThat(
+                actual.isNull(row) ? List.of() : List.of(actual.starts()[row], actual.ends()[row]))
+            .as("group %d of %s in %s", group, pattern, texts.get(row))
+            .isEqualTo(expected);
+      }
+    }
   }
 
   @Test
@@ -121,7 +152,8 @@ class RegexShortcutTest {
       switch (depth == 0 ? -1 : random.nextInt(14)) {
         case 0, 1, 2 -> pattern.append('(').append(generateSequence(depth - 1)).append(')');
         case 3 -> pattern.append("(%s|%s)".formatted(generateSequence(0), generateSequence(0)));
-        case 4 -> pattern.append(choose(List.of("(ab)?", "(a)?", "(a)+", "\\y", "^", "$")));
+        case 4 ->
+            pattern.append(choose(List.of("(ab)?", "(a)?", "(a)+", "(^a)?", "\\y", "^", "$")));
         default -> pattern.append(choose(ATOMS)).append(choose(QUANTIFIERS));
       }
     }

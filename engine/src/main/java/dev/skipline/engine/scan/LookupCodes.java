@@ -107,8 +107,8 @@ final class LookupCodes implements CodedValues {
   }
 
   private void probeRows(RowBlock block, int[] codes) {
-    if (lookup instanceof KeyLookup.Indexed indexed
-        && key.readNumericText(block) instanceof LongVector words) {
+    LongVector words = key.readNumericText(block);
+    if (words != null && lookup instanceof KeyLookup.Indexed indexed) {
       NumericKeyIndex.of(indexed.keys()).findPositions(words, codes);
       indexed.replacePositions(codes, words.size());
     } else {

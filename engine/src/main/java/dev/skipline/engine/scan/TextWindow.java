@@ -73,9 +73,10 @@ final class TextWindow {
 
   /** Adds what determines the characters {@code from} to {@code to} of the value of a node. */
   private void addPositions(Expression node, int from, int to) {
+    Slice slice = Slice.match(node);
     if (node instanceof ColumnReference) {
       leadingPositions.set(from, Math.max(from, to));
-    } else if (Slice.match(node) instanceof Slice slice) {
+    } else if (slice != null) {
       addPositions(slice.text, slice.from + from, Math.min(slice.from + to, slice.to));
     } else if (node instanceof Call call && keepsPositions(call)) {
       addPositions(call.arguments().getFirst(), from, to);
