@@ -6,6 +6,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.join.ArrayElements;
 import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.join.KeyLookup;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.CodeMapper;
@@ -106,10 +107,20 @@ final class LookupCodes implements CodedValues {
   public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
     int[] mapped = codesByKeyCode;
     if (keyCodes == null || mapped == null) {
-      lookup.findCodes(key.readTransient(block), codes);
+      probeRows(block, codes);
       mapper.mapCodes(codes, block.getCount());
     } else {
       keyCodes.readCodes(block, CodeMapper.ofTable(mapped).andThen(mapper), codes);
+    }
+  }
+
+  private void probeRows(RowBlock block, int[] codes) {
+    LongVector words = key.readNumericText(block);
+    if (words != null && lookup instanceof KeyLookup.Indexed indexed) {
+      NumericKeyIndex.of(indexed.keys()).findPositions(words, codes);
+      indexed.replacePositions(codes, words.size());
+    } else {
+      lookup.findCodes(key.readTransient(block), codes);
     }
   }
 

@@ -5,6 +5,7 @@ import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.storage.encoding.BitmapKernels;
+import dev.skipline.storage.encoding.ChunkRows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,13 @@ final class RowBlock {
   /** Returns the length of an array into which the block can be read. */
   int getCapacity() {
     return findBitmap() == null ? count : count + PAGE_ROWS;
+  }
+
+  ChunkRows toChunkRows() {
+    long[] words = findBitmap();
+    return words == null
+        ? ChunkRows.ofList(listRows(), count)
+        : ChunkRows.ofBitmap(pages, words, count);
   }
 
   int[] listRows() {

@@ -146,6 +146,13 @@ public final class ArrayKernels {
     }
   }
 
+  /** Replaces each of {@code indexes[0..count)} by its element of {@code table}. */
+  public static void lookUpInts(int[] indexes, int count, int[] table) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = table[indexes[i]];
+    }
+  }
+
   /** Writes {@code values[i] + addend} to {@code output[offset + i]}. */
   static void widenInts(int[] values, int count, long addend, long[] output, int offset) {
     for (int i = 0; i < count; i++) {
@@ -168,6 +175,61 @@ public final class ArrayKernels {
     }
     for (; i < count; i++) {
       output[i] = values[i] == expected;
+    }
+  }
+
+  /** Sets {@code output[i]} to {@code replacement} where {@code values[i]} is {@code expected}. */
+  static void replaceWhereEqual(
+      long[] values, int count, long expected, long replacement, long[] output) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector.fromArray(LONGS, output, i)
+          .blend(replacement, LongVector.fromArray(LONGS, values, i).eq(expected))
+          .intoArray(output, i);
+    }
+    for (; i < count; i++) {
+      output[i] = values[i] == expected ? replacement : output[i];
+    }
+  }
+
+  /**
+   * Shifts the {@code width} bits of {@code words[i]} from bit {@code shift} into {@code
+   * output[i]}.
+   */
+  static void appendFields(long[] words, int count, int shift, int width, int[] output) {
+    int mask = (1 << width) - 1;
+    for (int i = 0; i < count; i++) {
+      output[i] = output[i] << width | ((int) (words[i] >>> shift) & mask);
+    }
+  }
+
+  static void gatherInts(int[] indexes, int count, int[] table) {
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector.fromArray(INTS, table, 0, indexes, i).intoArray(indexes, i);
+    }
+    for (; i < count; i++) {
+      indexes[i] = table[indexes[i]];
+    }
+  }
+
+  /** Adds the element of {@code table} at each of {@code indexes} to that of {@code sums}. */
+  static void addGathered(int[] indexes, int count, long[] table, long[] sums) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector.fromArray(LONGS, table, 0, indexes, i)
+          .add(LongVector.fromArray(LONGS, sums, i))
+          .intoArray(sums, i);
+    }
+    for (; i < count; i++) {
+      sums[i] += table[indexes[i]];
+    }
+  }
+
+  /** Writes the bits of each of {@code words} that {@code mask} has after a right shift. */
+  static void extractFields(long[] words, int count, int shift, int mask, int[] output) {
+    for (int i = 0; i < count; i++) {
+      output[i] = (int) (words[i] >>> shift) & mask;
     }
   }
 
