@@ -1,8 +1,10 @@
 package dev.skipline.benchmark.micro;
 
 import dev.skipline.core.filter.Domain;
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
 import java.util.Arrays;
@@ -69,7 +71,9 @@ final class ColumnOperations {
       pages +=
           openChunk(chunk)
               .retainPossibleSuperstrings(
-                  substring, selectAllRows(segment.getRowCount(chunk), bitmap), bitmap);
+                  RequiredBytes.of(substring),
+                  selectAllRows(segment.getRowCount(chunk), bitmap),
+                  bitmap);
     }
     return pages;
   }
@@ -93,7 +97,7 @@ final class ColumnOperations {
           case DOUBLE -> reader.readDoubles(page, bitmap, doubles, null);
           default -> {
             if (reader.getCodeCount() > 0) {
-              reader.readCodes(page, bitmap, codes);
+              reader.readCodes(page, bitmap, CodeMapper.IDENTITY, codes);
             } else {
               int from = Long.numberOfTrailingZeros(page) * ColumnChunk.PAGE_ROWS;
               int to = Math.min(reader.getRowCount(), from + ColumnChunk.PAGE_ROWS);

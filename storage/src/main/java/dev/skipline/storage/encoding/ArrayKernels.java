@@ -6,12 +6,13 @@ import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
 
 import java.util.Arrays;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 
 /** SIMD loops over decoded arrays that the JIT compiler does not vectorize by itself. */
-final class ArrayKernels {
+public final class ArrayKernels {
   private ArrayKernels() {}
 
   /**
@@ -90,15 +91,15 @@ final class ArrayKernels {
     }
   }
 
-  static void fillRuns(long[] values, int[] ends, int runCount, int[] output, int offset) {
+  static void fillRuns(int[] values, int[] ends, int runCount, int[] output, int offset) {
     int vectorLimit = ends[runCount - 1] - INT_LANES;
     int start = 0;
     for (int run = 0; run < runCount; start = ends[run++]) {
       if (ends[run] > vectorLimit) {
-        Arrays.fill(output, offset + start, offset + ends[run], (int) values[run]);
+        Arrays.fill(output, offset + start, offset + ends[run], values[run]);
         continue;
       }
-      IntVector vector = IntVector.broadcast(INTS, (int) values[run]);
+      IntVector vector = IntVector.broadcast(INTS, values[run]);
       vector.intoArray(output, offset + start);
       for (int i = start + INT_LANES; i < ends[run]; i += INT_LANES) {
         vector.intoArray(output, offset + i);
@@ -106,10 +107,63 @@ final class ArrayKernels {
     }
   }
 
+  /** Like the method for longs, modulo 2^32. */
+  public static void scaleCodes(
+      int[] codes, int count, int base, int multiplier, int nullCode, int nullValue) {
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector vector = IntVector.fromArray(INTS, codes, i);
+      vector.mul(multiplier).add(base).blend(nullValue, vector.eq(nullCode)).intoArray(codes, i);
+    }
+    for (; i < count; i++) {
+      codes[i] = codes[i] == nullCode ? nullValue : base + codes[i] * multiplier;
+    }
+  }
+
+  /**
+   * Replaces each value by {@code (value + addend) / divisor}. The sums must be from 0 to 2^30, the
+   * quotients below 2^20, and {@code divisor} at most 2^30.
+   */
+  public static void divideInts(int[] values, int count, int addend, int divisor) {
+    // Adding the bias rounds the estimate to the quotient or its successor, in the low bits.
+    float bias = 0x1.8p23f;
+    float reciprocal = 1f / divisor;
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector dividends = IntVector.fromArray(INTS, values, i).add(addend);
+      IntVector estimates =
+          ((FloatVector) dividends.convert(VectorOperators.I2F, 0))
+              .mul(reciprocal)
+              .add(bias)
+              .reinterpretAsInts()
+              .sub(Float.floatToRawIntBits(bias));
+      estimates
+          .add(dividends.sub(estimates.mul(divisor)).lanewise(VectorOperators.ASHR, 31))
+          .intoArray(values, i);
+    }
+    for (; i < count; i++) {
+      values[i] = (values[i] + addend) / divisor;
+    }
+  }
+
+  /** Replaces each of {@code indexes[0..count)} by its element of {@code table}. */
+  public static void lookUpInts(int[] indexes, int count, int[] table) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = table[indexes[i]];
+    }
+  }
+
   /** Writes {@code values[i] + addend} to {@code output[offset + i]}. */
   static void widenInts(int[] values, int count, long addend, long[] output, int offset) {
     for (int i = 0; i < count; i++) {
       output[offset + i] = values[i] + addend;
+    }
+  }
+
+  /** Writes {@code (int) values[i]} to {@code output[offset + i]}. */
+  static void narrowLongs(long[] values, int count, int[] output, int offset) {
+    for (int i = 0; i < count; i++) {
+      output[offset + i] = (int) values[i];
     }
   }
 
@@ -121,6 +175,61 @@ final class ArrayKernels {
     }
     for (; i < count; i++) {
       output[i] = values[i] == expected;
+    }
+  }
+
+  /** Sets {@code output[i]} to {@code replacement} where {@code values[i]} is {@code expected}. */
+  static void replaceWhereEqual(
+      long[] values, int count, long expected, long replacement, long[] output) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector.fromArray(LONGS, output, i)
+          .blend(replacement, LongVector.fromArray(LONGS, values, i).eq(expected))
+          .intoArray(output, i);
+    }
+    for (; i < count; i++) {
+      output[i] = values[i] == expected ? replacement : output[i];
+    }
+  }
+
+  /**
+   * Shifts the {@code width} bits of {@code words[i]} from bit {@code shift} into {@code
+   * output[i]}.
+   */
+  static void appendFields(long[] words, int count, int shift, int width, int[] output) {
+    int mask = (1 << width) - 1;
+    for (int i = 0; i < count; i++) {
+      output[i] = output[i] << width | ((int) (words[i] >>> shift) & mask);
+    }
+  }
+
+  static void gatherInts(int[] indexes, int count, int[] table) {
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector.fromArray(INTS, table, 0, indexes, i).intoArray(indexes, i);
+    }
+    for (; i < count; i++) {
+      indexes[i] = table[indexes[i]];
+    }
+  }
+
+  /** Adds the element of {@code table} at each of {@code indexes} to that of {@code sums}. */
+  static void addGathered(int[] indexes, int count, long[] table, long[] sums) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector.fromArray(LONGS, table, 0, indexes, i)
+          .add(LongVector.fromArray(LONGS, sums, i))
+          .intoArray(sums, i);
+    }
+    for (; i < count; i++) {
+      sums[i] += table[indexes[i]];
+    }
+  }
+
+  /** Writes the bits of each of {@code words} that {@code mask} has after a right shift. */
+  static void extractFields(long[] words, int count, int shift, int mask, int[] output) {
+    for (int i = 0; i < count; i++) {
+      output[i] = (int) (words[i] >>> shift) & mask;
     }
   }
 
