@@ -14,7 +14,8 @@ import java.util.List;
 
 /**
  * A stable radix sort. Each key becomes an unsigned field as narrow as its range of values; fields
- * are packed above the row index into 64-bit words, which are sorted least significant first.
+ * are packed above the row index into 64-bit words, which are sorted least significant first. Words
+ * that exceed the CPU cache are first partitioned by their leading bits.
  */
 public final class RowSorter {
   /** The approximate working memory per row. */
@@ -22,11 +23,18 @@ public final class RowSorter {
 
   private static final int MIN_RADIX_ROWS = 32;
   private static final int MAX_DIGIT_BITS = 11;
+  private static final int MIN_DIGIT_BITS = 4;
+
+  /** This many words and their buffer fit a CPU cache of 1 MiB. */
+  private static final int MAX_CACHED_ROWS = 1 << 16;
+
+  /** Outside the cache, a pass that writes more than 32 streams takes up to four times as long. */
+  private static final int PARTITION_BITS = 5;
 
   private final int rowCount;
   private final int indexBits;
-  private long[] words;
-  private long[] buffer;
+  private final long[] words;
+  private final long[] buffer;
   private int usedBits;
 
   private RowSorter(int rowCount) {
@@ -111,21 +119,41 @@ public final class RowSorter {
   /** Sorts by the packed fields, then removes them from the words. */
   private void sortWords() {
     if (!areWordsSorted()) {
-      int passCount = Math.ceilDiv(usedBits - indexBits, Math.min(MAX_DIGIT_BITS, indexBits));
-      int digitBits = Math.ceilDiv(usedBits - indexBits, passCount);
-      for (int shift = indexBits; shift < usedBits; shift += digitBits) {
-        Cancellation.checkCurrent();
-        sortByDigit(words, buffer, shift, digitBits);
-        long[] sorted = buffer;
-        buffer = words;
-        words = sorted;
-      }
+      sortRange(words, buffer, 0, rowCount, usedBits);
     }
     long indexMask = (1L << indexBits) - 1;
     for (int i = 0; i < rowCount; i++) {
       words[i] &= indexMask;
     }
     usedBits = indexBits;
+  }
+
+  /** Sorts {@code source[from..to)} by the fields below {@code endBit}, into {@link #words}. */
+  private void sortRange(long[] source, long[] target, int from, int to, int endBit) {
+    int bitCount = endBit - indexBits;
+    if (to - from > MAX_CACHED_ROWS && bitCount > PARTITION_BITS) {
+      int shift = endBit - PARTITION_BITS;
+      int start = from;
+      for (int end : sortByDigit(source, target, from, to, shift, PARTITION_BITS)) {
+        sortRange(target, source, start, end, shift);
+        start = end;
+      }
+      return;
+    }
+    int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(to - from);
+    int passCount = Math.ceilDiv(bitCount, Math.clamp(rowBits, MIN_DIGIT_BITS, MAX_DIGIT_BITS));
+    int digitBits = Math.ceilDiv(bitCount, passCount);
+    long[] sorted = source;
+    long[] spare = target;
+    for (int shift = indexBits; shift < endBit && to - from > 1; shift += digitBits) {
+      sortByDigit(sorted, spare, from, to, shift, digitBits);
+      long[] previous = sorted;
+      sorted = spare;
+      spare = previous;
+    }
+    if (sorted != words) {
+      System.arraycopy(sorted, from, words, from, to - from);
+    }
   }
 
   private boolean areWordsSorted() {
@@ -137,15 +165,23 @@ public final class RowSorter {
     return true;
   }
 
-  private static void sortByDigit(long[] source, long[] target, int shift, int digitBits) {
+  /** Returns the end in {@code target} of each digit's words. */
+  private static int[] sortByDigit(
+      long[] source, long[] target, int from, int to, int shift, int digitBits) {
+    Cancellation.checkCurrent();
     int[] offsets = new int[1 << digitBits];
     int mask = offsets.length - 1;
-    for (long word : source) {
-      offsets[(int) (word >>> shift) & mask]++;
+    for (int i = from; i < to; i++) {
+      offsets[(int) (source[i] >>> shift) & mask]++;
     }
+    // The words before from count as the first digit's.
+    offsets[0] += from;
     Vectors.convertCountsToOffsets(offsets);
-    for (long word : source) {
+    offsets[0] = from;
+    for (int i = from; i < to; i++) {
+      long word = source[i];
       target[offsets[(int) (word >>> shift) & mask]++] = word;
     }
+    return offsets;
   }
 }

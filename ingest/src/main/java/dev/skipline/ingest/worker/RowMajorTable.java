@@ -126,6 +126,12 @@ final class RowMajorTable {
     private byte[] text = {};
     private int textLength;
 
+    @SuppressWarnings({
+      "FieldCanBeLocal",
+      "UnusedVariable"
+    }) // Keeps the compiler from removing the loads.
+    private int prefetchedSum;
+
     /** {@code start << 32 | end} of each entry in {@code text}. */
     private long @Nullable [] entries;
 
@@ -264,8 +270,22 @@ final class RowMajorTable {
       }
       TextVector bounds = (TextVector) buffer.convertWords(representation, values, count, nulls);
       TextVector strings = new TextVector(count, text, bounds.starts(), bounds.ends(), nulls);
+      if (ranges != null || textLength == 0) {
+        return strings;
+      }
+      prefetchText(bounds.starts(), count);
       // The encoder makes several passes over the strings.
-      return ranges == null ? Vectors.compactText(strings) : strings;
+      return Vectors.compactText(strings);
+    }
+
+    /** These loads overlap their cache misses, which those of a copy do not. */
+    private void prefetchText(int[] starts, int count) {
+      byte[] bytes = text;
+      int sum = 0;
+      for (int row = 0; row < count; row++) {
+        sum += bytes[starts[row]];
+      }
+      prefetchedSum = sum;
     }
   }
 }

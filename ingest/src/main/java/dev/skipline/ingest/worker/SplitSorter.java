@@ -233,11 +233,15 @@ final class SplitSorter {
             ? LongVector.of(new long[count])
             : (LongVector) source.copyColumn(timeColumn);
     int sourceDay = request.source() instanceof SegmentRows rows ? rows.days().day() : Part.NO_DAY;
+    boolean isStored = request.source() instanceof SegmentRows;
     LongVector hours =
-        timeColumn == null || Part.isStrayDay(sourceDay)
+        timeColumn == null
+                || Part.isStrayDay(sourceDay)
+                || (isStored && !request.projectionIds().contains(Projection.BASE_ID))
             ? TimeSlots.fillDay(sourceDay, count)
             : TimeSlots.computeSlots(times, timeColumn.type());
-    LongVector daySlots = TimeSlots.truncateToDays(hours);
+    LongVector daySlots =
+        isStored ? TimeSlots.fillDay(sourceDay, count) : TimeSlots.truncateToDays(hours);
     List<DayRange> days = findDayRanges(daySlots, times);
     // The base layout comes last, when the columns that the others need are already cached.
     for (int projectionId :
@@ -265,17 +269,23 @@ final class SplitSorter {
 
   private static List<DayRange> findDayRanges(LongVector daySlots, LongVector times) {
     Map<Integer, long[]> boundsByDay = new HashMap<>();
-    long[] bounds = {};
-    for (int row = 0; row < daySlots.size(); row++) {
-      long slot = daySlots.values()[row];
-      if (row == 0 || slot != daySlots.values()[row - 1]) {
-        bounds =
-            boundsByDay.computeIfAbsent(
-                TimeSlots.toDay(slot), _ -> new long[] {Long.MAX_VALUE, Long.MIN_VALUE, 0});
+    long[] slots = daySlots.values();
+    long[] values = times.values();
+    for (int row = 0; row < daySlots.size(); ) {
+      long slot = slots[row];
+      long[] bounds =
+          boundsByDay.computeIfAbsent(
+              TimeSlots.toDay(slot), _ -> new long[] {Long.MAX_VALUE, Long.MIN_VALUE, 0});
+      long minTime = bounds[0];
+      long maxTime = bounds[1];
+      int firstRow = row;
+      for (; row < daySlots.size() && slots[row] == slot; row++) {
+        minTime = Math.min(minTime, values[row]);
+        maxTime = Math.max(maxTime, values[row]);
       }
-      bounds[0] = Math.min(bounds[0], times.values()[row]);
-      bounds[1] = Math.max(bounds[1], times.values()[row]);
-      bounds[2]++;
+      bounds[0] = minTime;
+      bounds[1] = maxTime;
+      bounds[2] += row - firstRow;
     }
     RunSet.checkDayCount(boundsByDay.size());
     return boundsByDay.entrySet().stream()

@@ -194,6 +194,18 @@ class RollupDifferentialTest extends DifferentialTestBase {
     }
   }
 
+  /** A view must answer its own aggregate, whatever form the query's takes. */
+  @Test
+  void viewWithOneAggregateAnswersIt() throws Exception {
+    for (List<String> predicates : PREDICATES) {
+      String aggregate =
+          spellAggregate("sum(CASE WHEN $p THEN 1 ELSE 0 END)", predicates, "")
+              + choose(List.of("", " FILTER (WHERE region = 1)", " FILTER (WHERE seconds = 99)"));
+      createView("model", List.of(aggregate));
+      session.assertUsesProjections("SELECT " + aggregate + " FROM calls", "totals");
+    }
+  }
+
   @Test
   void prefixKeysAnswerShorterPrefixes() throws Exception {
     for (String key : List.of("left(phone, 3)", "substr(phone, 1, 3)")) {

@@ -76,8 +76,8 @@ public final class RollupBinder {
       throw SqlErrors.createUnsupportedError("the current date or time in a materialized view");
     }
     ScanOutput.Groups groups =
-        new FixedPointGrouping(shiftColumnIds(aggregate.groups(), -scan.idOffset()), context.plans)
-            .getGroups();
+        FixedPointGrouping.convertRollup(
+            shiftColumnIds(aggregate.groups(), -scan.idOffset()), context.plans);
     groups.streamExpressions().forEach(expression -> checkStoredDepth(expression, 1));
     for (AggregateCall call : groups.aggregates()) {
       if (!AggregateStates.isStorable(call)) {

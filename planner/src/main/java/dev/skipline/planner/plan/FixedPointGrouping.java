@@ -11,6 +11,7 @@ import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.PlanExpressions;
@@ -41,7 +42,17 @@ public final class FixedPointGrouping {
   private final Map<AggregateCall, ColumnReference> aggregates = new LinkedHashMap<>();
   private final List<Expression> results = new ArrayList<>();
 
+  /** Restates the grouping of a query. */
   public FixedPointGrouping(ScanOutput.Groups original, PlanContext context) {
+    this(original, context, true);
+  }
+
+  /** Restates that of a rollup, whose sums of flags keep the row count that coarser ones need. */
+  public static ScanOutput.Groups convertRollup(ScanOutput.Groups original, PlanContext context) {
+    return new FixedPointGrouping(original, context, false).getGroups();
+  }
+
+  private FixedPointGrouping(ScanOutput.Groups original, PlanContext context, boolean countsFlags) {
     this.context = context;
     ScanOutput.Groups groups = PlanExpressions.mapInputs(original, FixedPointForm::narrowOperands);
     List<Expression> dependentKeys = DependentKeys.findKeys(groups.keys());
@@ -61,6 +72,9 @@ public final class FixedPointGrouping {
       FixedPointForm form =
           call.arguments().isEmpty() ? null : FixedPointForm.findForm(call.arguments().getFirst());
       Expression result = form == null ? convertShiftedSum(call) : convertAggregate(call, form);
+      if (result == null && countsFlags) {
+        result = convertFlagSum(call);
+      }
       results.add(result == null ? addAggregate(call) : result);
     }
   }
@@ -141,6 +155,38 @@ public final class FixedPointGrouping {
             new Constant(shift, DataType.BIGINT)));
   }
 
+  /**
+   * Restates {@code sum(CASE WHEN p THEN 1 ELSE 0 END)} as {@code count(*) FILTER (WHERE p)}, which
+   * tests encoded values and shares the cached partials of that spelling.
+   */
+  private @Nullable Expression convertFlagSum(AggregateCall call) {
+    if (call.function() != AggregateFunction.SUM
+        || call.distinct()
+        || !(call.arguments().getFirst() instanceof Call(String function, var operands, _))
+        || !function.equals("case")
+        || !operands.subList(1, operands.size()).equals(List.of(createInteger(1), createInteger(0)))
+        || FunctionProperties.canFail(operands.getFirst())
+        || FunctionProperties.canFail(call.filter())) {
+      return null;
+    }
+    List<Expression> conditions =
+        PlanExpressions.concatenate(
+            Expressions.splitConjuncts(call.filter()),
+            Expressions.splitConjuncts(operands.getFirst()));
+    Expression count = addRowCount(Expressions.combineConjuncts(conditions));
+    if (!keys.isEmpty() && call.filter().equals(Expression.TRUE)) {
+      return count;
+    }
+    // The sum of no rows is NULL.
+    Expression hasRows =
+        FACTORY.createCall(">", addRowCount(call.filter()), new Constant(0L, DataType.BIGINT));
+    return FACTORY.createCall("case", hasRows, count, new Constant(null, DataType.BIGINT));
+  }
+
+  private Expression addRowCount(Expression filter) {
+    return addAggregate(FACTORY.createAggregate("count", List.of(), false, filter));
+  }
+
   /** A sum has the largest scale of its terms. */
   private @Nullable Expression convertSum(AggregateCall call, FixedPointForm form) {
     boolean isAverage = call.function() == AggregateFunction.AVG;
@@ -202,7 +248,7 @@ public final class FixedPointGrouping {
     Expression hasNull =
         FACTORY.createCall(
             ">",
-            addAggregate(FACTORY.createAggregate("count", List.of(), false, call.filter())),
+            addRowCount(call.filter()),
             addAggregate(
                 FACTORY.createAggregate("count", List.of(form.value()), false, call.filter())));
     Expression extreme =
