@@ -6,7 +6,9 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.function.FloorQuotient;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Decimals;
 import dev.skipline.core.type.TypeKind;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -26,6 +28,9 @@ public final class TimeBucket {
    */
   public record Coverage(LongDomain keys, LongDomain times) {}
 
+  /** The quotient of a later time is rounded before its floor is taken. */
+  private static final long MAX_EXACT_EPOCH = Decimals.getPowerOfTen(FloorQuotient.EXACT_DIGITS);
+
   private final Expression key;
   private final ColumnReference column;
 
@@ -34,11 +39,35 @@ public final class TimeBucket {
 
   private final @Nullable TimeGrid grid;
 
+  /** The {@link FloorQuotient} in a key that counts buckets or seconds from 1970, or null. */
+  private final @Nullable Call epochQuotient;
+
   private TimeBucket(Expression key, ColumnReference column, List<MonotonicFunction> functions) {
     this.key = key;
     this.column = column;
     this.functions = functions;
-    grid = key.type().kind().isDateTime() ? TimeGrid.of(key) : null;
+    epochQuotient = findEpochQuotient(key, column);
+    grid =
+        key.type().kind().isDateTime()
+            ? TimeGrid.of(key)
+            : epochQuotient == null ? null : TimeGrid.of(epochQuotient);
+  }
+
+  /** Matches {@code floor(extract(epoch FROM column) / n)}, which may be multiplied by n. */
+  private static @Nullable Call findEpochQuotient(Expression key, ColumnReference column) {
+    boolean isProduct = key instanceof Call call && call.function().equals("*");
+    Expression operand = isProduct ? ((Call) key).arguments().getFirst() : key;
+    FloorQuotient quotient = operand instanceof Call call ? FloorQuotient.matchCall(call) : null;
+    boolean isMatch =
+        quotient != null
+            && quotient.dividend() instanceof Call epoch
+            && epoch.arguments().getLast().equals(column)
+            && column.type().kind() != TypeKind.DATE
+            && (!isProduct
+                || (((Call) key).arguments().getLast() instanceof Constant(Long factor, var type)
+                    && type.scale() == 0
+                    && factor == quotient.divisor().longValue()));
+    return isMatch ? (Call) operand : null;
   }
 
   /** Returns null if {@code key} is not such a function. */
@@ -92,6 +121,7 @@ public final class TimeBucket {
     TimeGrid coarse = TimeGrid.of(call);
     if (grid != null
         && grid.source().equals(column)
+        && (epochQuotient == null || (minTime > -MAX_EXACT_EPOCH && maxTime < MAX_EXACT_EPOCH))
         && coarse != null
         && coarse.isCoarseningOf(grid, minTime, maxTime)) {
       Expression bucketStart = createBucketStart(storedKey, grid);
@@ -111,6 +141,16 @@ public final class TimeBucket {
   /** A TIMESTAMP column whose grid has another zone holds UTC times, while its key is local. */
   private Expression createBucketStart(Expression storedKey, TimeGrid keyGrid) {
     ExpressionFactory localFactory = new ExpressionFactory(keyGrid.zone(), 0);
+    if (epochQuotient != null) {
+      double unitSeconds = key.equals(epochQuotient) ? keyGrid.width() / 1e6 : 1;
+      Expression seconds =
+          localFactory.createCall(
+              "*",
+              localFactory.createCast(storedKey, DataType.DOUBLE),
+              new Constant(unitSeconds, DataType.DOUBLE));
+      return localFactory.createCast(
+          localFactory.createCall("to_timestamp", seconds), column.type());
+    }
     if (column.type().kind() != TypeKind.TIMESTAMP || keyGrid.zone().isUtc()) {
       return localFactory.createCast(storedKey, column.type());
     }

@@ -13,6 +13,8 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
+import dev.skipline.engine.vector.Vectors;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
@@ -52,6 +54,26 @@ class SorterTest {
                     .limit(limit)
                     .toList());
       }
+    }
+  }
+
+  /** Skewed keys leave empty, small and repeatedly divided partitions. */
+  @Test
+  void partitionedSortIsStable() {
+    Random random = new Random(1);
+    List<SortKey> order = List.of(new SortKey(0, false, false), new SortKey(1, true, false));
+    for (int bitCount : List.of(3, 6, 23, 64)) {
+      int rowCount = 200_000;
+      long[] skewed =
+          random.longs(rowCount).map(bits -> bits >>> -bitCount >>> random.nextInt(12)).toArray();
+      Batch batch =
+          new Batch(
+              rowCount,
+              List.of(LongVector.of(skewed), LongVector.of(random.longs(rowCount, 0, 3).toArray())));
+      int[] expected = Vectors.createSequence(0, rowCount);
+      IntArrays.mergeSort(
+          expected, (left, right) -> RowComparator.compareRows(batch, left, batch, right, order));
+      assertThat(RowSorter.sortRows(batch, order)).as("%d bits", bitCount).isEqualTo(expected);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.integration.differential.DifferentialSession.Mode;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -204,6 +205,52 @@ class RollupDifferentialTest extends DifferentialTestBase {
       createView("model", List.of(aggregate));
       session.assertUsesProjections("SELECT " + aggregate + " FROM calls", "totals");
     }
+  }
+
+  /** The backfill and each load store the same keys, with NULLs and both zeros among them. */
+  @Test
+  void compactionLeavesOneRowPerKey() throws Exception {
+    String keys = "date_trunc('hour', at), model, gain, nullif(phone, left(phone, 9)), region";
+    createView(keys, List.of("count(*)", "sum(bytes)", "min(phone)", "count(DISTINCT seconds)"));
+    for (int load = 1; load <= 2; load++) {
+      session.loadQueryResult(
+          "calls",
+          "SELECT at, region, model, phone, dropped, seconds + %d, bytes, price, -gain FROM calls WHERE price > 2"
+              .formatted(load));
+    }
+    String keyCount =
+        session
+            .queryPostgres("SELECT count(*) FROM (SELECT FROM calls GROUP BY " + keys + ") AS keys")
+            .rows()
+            .getFirst()
+            .getFirst();
+    String storedRows = "SELECT row_count FROM system.parts WHERE projection_name = 'totals'";
+    Instant deadline = Instant.now().plusSeconds(120);
+    while (session.querySkipline(storedRows).size() > 2) {
+      assertThat(Instant.now()).as("time of the last check for compaction").isBefore(deadline);
+      Thread.sleep(200);
+    }
+    assertThat(session.querySkipline(storedRows).stream().mapToLong(Long::parseLong).sum())
+        .isEqualTo(Long.parseLong(keyCount));
+    session.assertUsesProjections(
+        "SELECT at::date, model, gain > 0, nullif(phone, left(phone, 9)), region, count(*), sum(bytes), min(phone), count(DISTINCT seconds) FROM calls GROUP BY 1, 2, 3, 4, 5",
+        "totals");
+  }
+
+  @Test
+  void epochKeysAnswerCoarserBuckets() throws Exception {
+    createView("floor(extract(epoch FROM at) / 1800) * 1800", List.of("count(*)"));
+    for (String key :
+        List.of(
+            "floor(extract(epoch FROM at) / 7200) * 7200",
+            "extract(hour FROM at AT TIME ZONE 'Asia/Kolkata')",
+            "at::date")) {
+      session.assertUsesProjections(
+          "SELECT " + key + ", count(*) FROM calls WHERE at > '2024-11-01 05:17Z' GROUP BY 1",
+          "totals");
+    }
+    session.assertUsesProjections(
+        "SELECT floor(extract(epoch FROM at) / 2700), count(*) FROM calls GROUP BY 1");
   }
 
   @Test
