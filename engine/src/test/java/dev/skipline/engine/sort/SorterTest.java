@@ -11,10 +11,10 @@ import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.TestRows;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
@@ -69,7 +69,8 @@ class SorterTest {
       Batch batch =
           new Batch(
               rowCount,
-              List.of(LongVector.of(skewed), LongVector.of(random.longs(rowCount, 0, 3).toArray())));
+              List.of(
+                  LongVector.of(skewed), LongVector.of(random.longs(rowCount, 0, 3).toArray())));
       int[] expected = Vectors.createSequence(0, rowCount);
       IntArrays.mergeSort(
           expected, (left, right) -> RowComparator.compareRows(batch, left, batch, right, order));
