@@ -3,12 +3,13 @@ package dev.skipline.broker.copy;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.definition.TableDefinitions;
 import dev.skipline.broker.query.QueryProcessor;
-import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import dev.skipline.ingest.coordinator.OverwriteOptions;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlStatement;
 import java.io.InputStream;
@@ -32,12 +33,11 @@ public final class CopyFromResult implements StatementResult.CopyIn {
       Transaction transaction) {
     this.statement = statement;
     transaction.checkWritable();
-    statement
-        .getContext()
-        .addAuthorization(
-            statement.authorizeChange(
-                LoadSettings.of(statement.getSettings()).getRequiredPrivilege()));
     table = processor.getTable(copy.table());
+    InsertExecutor.authorizeLoad(table, statement);
+    if (OverwriteOptions.isOverwrite(copy.options())) {
+      statement.getContext().addAuthorization(statement.authorizeChange(User.Privilege.ADMIN));
+    }
     statement.releaseSnapshot();
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
     options = new HashMap<>(copy.options());

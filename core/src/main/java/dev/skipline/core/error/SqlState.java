@@ -58,6 +58,8 @@ public enum SqlState {
   BAD_COPY_FILE_FORMAT("22P04"),
   @Tag(27)
   UNIQUE_VIOLATION("23505"),
+  @Tag(140)
+  CHECK_VIOLATION("23514"),
   @Tag(28)
   ACTIVE_SQL_TRANSACTION("25001"),
   @Tag(29)
@@ -161,7 +163,13 @@ public enum SqlState {
   @Tag(78)
   DATA_CORRUPTED("XX001"),
   @Tag(79)
-  INVALID_SCHEMA_NAME("3F000");
+  INVALID_SCHEMA_NAME("3F000"),
+  @Tag(100)
+  NOT_NULL_VIOLATION("23502"),
+  @Tag(101)
+  CONFIGURATION_LIMIT_EXCEEDED("53400"),
+  @Tag(102)
+  INVALID_TABLE_DEFINITION("42P16");
 
   private final String code;
 

@@ -6,6 +6,7 @@ import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
@@ -16,6 +17,7 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.formats.InputOptions;
 import dev.skipline.formats.InputReport;
 import dev.skipline.formats.InputSplitter;
+import dev.skipline.ingest.worker.HeldRowSorter;
 import dev.skipline.ingest.worker.Shuffle;
 import dev.skipline.ingest.worker.SplitUploader;
 import dev.skipline.ingest.worker.ThreadPriority;
@@ -24,10 +26,11 @@ import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
+import dev.skipline.planner.database.CopyLoad;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.storage.part.Part;
+import dev.skipline.worker.read.HeldRows;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -46,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * shard pass theirs to stream 0, and the shards to shard 0, which builds the parts and commits
  * them.
  */
-final class DistributedLoad implements TableLoad {
+final class DistributedLoad implements CopyLoad {
   /** The buffers that an input keeps while it waits for its client. */
   private static final long IDLE_INPUT_BYTES = 2 << 20;
 
@@ -75,10 +78,11 @@ final class DistributedLoad implements TableLoad {
   private List<String> legacyClientZones = List.of();
 
   private DuplicatePolicy duplicatePolicy = DuplicatePolicy.NONE;
+  private @Nullable RangeOverwrite overwrite;
   private long reportedRowCount;
   private boolean isUsable = true;
 
-  /** Whether another transaction whose runs this one has received has a row that is not blank. */
+  /** Whether the runs of a query, or of another transaction, have a row that is not blank. */
   private boolean hasReceivedContent;
 
   /** What is left for COMMIT after AWAIT_SHARDS. */
@@ -130,6 +134,8 @@ final class DistributedLoad implements TableLoad {
             "a COPY with AWAIT_SHARDS must follow another COPY of stream 0");
       }
       remainingStep = prepareCommit(true, context);
+    } else {
+      setOverwrite(options);
     }
     isUsable = true;
   }
@@ -153,6 +159,17 @@ final class DistributedLoad implements TableLoad {
     return rowCount;
   }
 
+  /**
+   * Adds the rows that storage nodes hold; the next input reports them too. Returns their count.
+   */
+  long appendHeldRows(HeldRows rows, List<Column> columns, QueryContext context) {
+    beginOperation();
+    long rowCount = new HeldRowSorter(job, shuffle).sortRows(rows, columns, context);
+    hasReceivedContent |= rowCount > 0;
+    isUsable = true;
+    return rowCount;
+  }
+
   private static void checkNoData(InputStream clientInput) {
     try {
       if (clientInput.read() >= 0) {
@@ -171,6 +188,7 @@ final class DistributedLoad implements TableLoad {
       QueryContext context) {
     job.checkWritable();
     setTopology(LoadTopology.removeOptions(options));
+    OverwriteOptions.removeOptions(options);
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
     setDuplicatePolicy(DuplicatePolicy.removeOptions(options), isUnique);
     InputOptions inputOptions = InputOptions.parse(options);
@@ -198,6 +216,10 @@ final class DistributedLoad implements TableLoad {
     InputReport report = new InputReport(inputOptions.fileName());
     Map<String, String> contentOptions = new TreeMap<>(options);
     contentOptions.keySet().removeAll(TRANSPORT_OPTIONS);
+    if (overwrite != null) {
+      contentOptions.put(
+          "replace_range", overwrite.range().start() + " " + overwrite.range().end());
+    }
     PermittedInput input = new PermittedInput(clientInput, coordinator.inputPermits, context);
     String columnIds = " " + columns.stream().map(Column::id).toList();
     DigestingStream content =
@@ -246,6 +268,22 @@ final class DistributedLoad implements TableLoad {
     }
   }
 
+  /** Takes the snapshot of an overwrite before the client is asked for its first input. */
+  private void setOverwrite(Map<String, String> options) {
+    RangeOverwrite requested =
+        OverwriteOptions.parseOptions(
+            options, job.getSchema(), coordinator.catalog.getCachedState());
+    if (requested != null
+        && (!replacedLoads.loadIds().isEmpty() || options.containsKey("unique_id_prefix"))) {
+      throw OverwriteOptions.createOptionError(
+          "a range overwrite cannot be combined with the replacement of loads or UNIQUE_ID_PREFIX");
+    }
+    overwrite =
+        inputs.getDigests().isEmpty()
+            ? requested
+            : OverwriteOptions.mergeOverwrites(overwrite, requested);
+  }
+
   private void setTopology(LoadTopology statementTopology) {
     String problem = null;
     if (!inputs.getDigests().isEmpty() && !statementTopology.equals(topology)) {
@@ -285,6 +323,7 @@ final class DistributedLoad implements TableLoad {
   @Override
   public long commit(QueryContext context) {
     beginOperation();
+    checkCommitsAlone();
     return (remainingStep != null ? remainingStep : prepareCommit(false, context))
         .finishCommit(context);
   }
@@ -295,6 +334,7 @@ final class DistributedLoad implements TableLoad {
    * @param needsConfirmation whether the client has yet to send COMMIT
    */
   private CommitStep prepareCommit(boolean needsConfirmation, QueryContext context) {
+    checkCommitsAlone();
     shuffle.awaitSorts(context);
     inputs.finishReports(context);
     LoadExchange exchange = createExchange();
@@ -312,6 +352,16 @@ final class DistributedLoad implements TableLoad {
         return resolveFailure(exchange, SqlException.from(failure));
       }
     };
+  }
+
+  /** Another transaction may commit the rows of this one. */
+  private void checkCommitsAlone() {
+    if (topology.estimateStreamCount() > 1
+        && coordinator.catalog.stagesChanges(job.getSchema().id())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a load with SHARD or STREAM must be the only change of its transaction, which cannot read it, and needs a permanent table");
+    }
   }
 
   private LoadExchange createExchange() {
@@ -353,6 +403,7 @@ final class DistributedLoad implements TableLoad {
       return commitContext -> exchange.awaitCommit(streams.getFirst().writeId(), commitContext);
     }
     streams.forEach(this::addRuns);
+    mergeOverwrites(streams);
     if (topology.shard().count() > 1 && !needsConfirmation) {
       throw WriteProtocol.createUnconfirmedShardError();
     }
@@ -396,6 +447,7 @@ final class DistributedLoad implements TableLoad {
 
   private long commitShards(LoadExchange exchange, List<SortedInput> shards, QueryContext context) {
     shards.forEach(this::addRuns);
+    mergeOverwrites(shards);
     List<FileDigest> files = listFiles(shards);
     LoadInputs.checkDistinct(files);
     List<ContentDigest> shardDigests = ContentDigests.listDigests(shards);
@@ -424,13 +476,17 @@ final class DistributedLoad implements TableLoad {
             files,
             // The legacy digests of equal files in two partitions are equal.
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
-            replacedLoads.loadIds());
+            replacedLoads.loadIds(),
+            overwrite != null);
     if (duplicatePolicy.idPrefix() != null) {
       // The commit checks this too, but only after the parts are built.
       var _ = duplicates.checkLoad(exchange.readState(), load);
     }
     authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
+    if (overwrite != null) {
+      OverwriteOptions.checkRows(overwrite.range(), job.getSchema(), isBlank() ? List.of() : parts);
+    }
     if (parts.isEmpty() || isBlank()) {
       checkReplacesNoLoad();
     }
@@ -438,7 +494,11 @@ final class DistributedLoad implements TableLoad {
         .isolateLoads(replacedLoads, context);
     return new LoadCommitter(coordinator.catalog, job, context)
         .commitLoad(
-            load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads, duplicates);
+            load.withOrigin(describeOrigin(parts, context)),
+            parts,
+            replacedLoads,
+            duplicates,
+            overwrite);
   }
 
   private boolean isBlank() {
@@ -495,7 +555,13 @@ final class DistributedLoad implements TableLoad {
         position.index() == 0 ? List.of() : List.copyOf(fileNames),
         List.copyOf(authorizations),
         needsConfirmation,
+        overwrite,
         isBlank());
+  }
+
+  private void mergeOverwrites(List<SortedInput> members) {
+    members.forEach(
+        member -> overwrite = OverwriteOptions.mergeOverwrites(overwrite, member.overwrite()));
   }
 
   private void addRuns(SortedInput input) {

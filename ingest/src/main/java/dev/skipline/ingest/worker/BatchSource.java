@@ -1,6 +1,7 @@
 package dev.skipline.ingest.worker;
 
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
@@ -52,11 +53,15 @@ final class BatchSource implements ColumnSource {
       }
       return new LongVector(rowCount, values, null);
     }
+    return concatenateColumn(batches, column.id() - 1, column.type());
+  }
+
+  static Vector concatenateColumn(List<Batch> batches, int index, DataType type) {
     List<Batch> splits =
         batches.stream()
-            .map(batch -> new Batch(batch.rowCount(), List.of(batch.getColumn(column.id() - 1))))
+            .map(batch -> new Batch(batch.rowCount(), List.of(batch.getColumn(index))))
             .toList();
-    return Vectors.concatenateBatches(List.of(column.type()), splits).getColumn(0);
+    return Vectors.concatenateBatches(List.of(type), splits).getColumn(0);
   }
 
   @Override

@@ -1,11 +1,13 @@
 package dev.skipline.ingest.worker;
 
 import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
+import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.plan.ScanOutput;
@@ -20,6 +22,7 @@ import dev.skipline.rpc.RpcMethod;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.segment.SegmentSummary;
+import dev.skipline.worker.read.ExchangeProtocol;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
@@ -106,10 +109,17 @@ public final class WriteProtocol {
   public record InputRows(InputSplit split, long byteCount) implements RowSource {}
 
   /**
+   * Rows of a query, with the types of {@code columns}, which the node pulls from {@code source}.
+   */
+  @Tag(100)
+  public record QueryRows(List<Column> columns, ExchangeProtocol.Source source)
+      implements RowSource {}
+
+  /**
    * A segment on the node.
    *
-   * @param days the day and times of the segment's part; of a stray part, only the rows within
-   *     these times are kept
+   * @param days the day and times of the segment's part; of a base or stray part, only the rows
+   *     within these times are kept
    * @param loadNumbers the loads whose rows to keep; null for all
    */
   @Tag(2)
@@ -214,6 +224,7 @@ public final class WriteProtocol {
    * @param files the inputs that have rows, and a name or the option UNIQUE_FILE
    * @param brokersByWriteId the brokers that keep the input of the runs
    * @param needsConfirmation whether its client has yet to send COMMIT
+   * @param overwrite the range that the load overwrites
    * @param isBlank whether it has no row with content; a broker of protocol version 4 sends false
    */
   public record SortedInput(
@@ -227,6 +238,7 @@ public final class WriteProtocol {
       List<String> fileNames,
       List<Authorization> authorizations,
       boolean needsConfirmation,
+      @Nullable RangeOverwrite overwrite,
       @Tag(Tag.FIRST_HINT) boolean isBlank) {
     public SortedInput withoutRuns() {
       return new SortedInput(
@@ -240,6 +252,7 @@ public final class WriteProtocol {
           List.of(),
           List.of(),
           needsConfirmation,
+          overwrite,
           isBlank);
     }
   }
