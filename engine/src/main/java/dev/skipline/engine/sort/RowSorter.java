@@ -129,6 +129,7 @@ public final class RowSorter {
   }
 
   /** Sorts {@code source[from..to)} by the fields below {@code endBit}, into {@link #words}. */
+  @SuppressWarnings("ReferenceEquality")
   private void sortRange(long[] source, long[] target, int from, int to, int endBit) {
     int bitCount = endBit - indexBits;
     if (to - from > MAX_CACHED_ROWS && bitCount > PARTITION_BITS) {
