@@ -6,6 +6,7 @@ import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CommitSplitter;
+import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -192,15 +193,15 @@ public final class SessionCatalog implements Catalog {
   private void checkRemovalsCommitted(SchemaChange change) {
     switch (change) {
       case SchemaChange.ChangeAll(var changes) -> changes.forEach(this::checkRemovalsCommitted);
-      case SchemaChange.PurgeRemoval(long removalId) -> checkRemovalCommitted(removalId);
-      case SchemaChange.RestoreColumn(long removalId) -> checkRemovalCommitted(removalId);
-      case SchemaChange.RestoreTable(long removalId) -> checkRemovalCommitted(removalId);
+      case SchemaChange.PurgeRemoval(long removalId) -> getCommittedRemoval(removalId);
+      case SchemaChange.RestoreColumn(long removalId) -> getCommittedRemoval(removalId);
+      case SchemaChange.RestoreTable(long removalId) -> getCommittedRemoval(removalId);
       default -> {}
     }
   }
 
-  private void checkRemovalCommitted(long removalId) {
-    var _ = client.getCachedState().retained().getRemoval(removalId);
+  private Removal getCommittedRemoval(long removalId) {
+    return client.getCachedState().retained().getRemoval(removalId);
   }
 
   /** The files and later steps of the transaction name new objects by these IDs. */
@@ -251,8 +252,13 @@ public final class SessionCatalog implements Catalog {
     if (!stagesChanges(commit.tableId())) {
       return client.commitWrite(commit, authorizations);
     }
-    if (commit.restoredRemovalId() != null) {
-      checkRemovalCommitted(commit.restoredRemovalId());
+    Long removalId = commit.restoredRemovalId();
+    if (commit.overwrite() != null
+        || (removalId != null && getCommittedRemoval(removalId).kind() == Removal.Kind.OVERWRITE)) {
+      // The history of overwrites identifies each by its load version, which steps share.
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an overwrite of a range, or its restore, must be the only change of its transaction, which cannot read it, and needs a permanent table");
     }
     addStep(
         new TransactionStep(

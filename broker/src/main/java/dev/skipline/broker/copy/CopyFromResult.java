@@ -8,6 +8,8 @@ import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import dev.skipline.ingest.coordinator.OverwriteOptions;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlStatement;
 import java.io.InputStream;
@@ -33,6 +35,9 @@ public final class CopyFromResult implements StatementResult.CopyIn {
     transaction.checkWritable();
     table = processor.getTable(copy.table());
     InsertExecutor.authorizeLoad(table, statement);
+    if (OverwriteOptions.isOverwrite(copy.options())) {
+      statement.getContext().addAuthorization(statement.authorizeChange(User.Privilege.ADMIN));
+    }
     statement.releaseSnapshot();
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
     options = new HashMap<>(copy.options());

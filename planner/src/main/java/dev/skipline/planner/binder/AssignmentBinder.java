@@ -4,6 +4,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.sql.Node;
 import dev.skipline.sql.Query;
@@ -72,7 +73,12 @@ public final class AssignmentBinder {
     for (Expression value : values) {
       Column target = targets.get(coerced.size());
       try {
-        coerced.add(context.coerceToType(value, target.type()));
+        // The text of a regclass is its name.
+        Expression source =
+            target.type().kind() == TypeKind.TEXT
+                ? context.objectIdentifiers.convertToName(value)
+                : value;
+        coerced.add(context.coerceToType(source, target.type()));
       } catch (SqlException failure) {
         throw failure.getState() != SqlState.DATATYPE_MISMATCH
             ? failure
