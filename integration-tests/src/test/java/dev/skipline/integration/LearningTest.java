@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -276,6 +278,10 @@ class LearningTest {
               restoreLastRemoval();
             },
             () -> changeColumn("SET (cluster_by = 'site, plan')", "account")));
+    sequences.add(() -> {
+      verifyChanges(this::overwriteRange);
+      verifyChanges(LearningTest::restoreLastRemoval);
+    });
     Collections.shuffle(sequences, random);
     for (ThrowingCallable sequence : sequences) {
       sequence.call();
@@ -285,6 +291,18 @@ class LearningTest {
       assertThat(listProjections("name")).isEmpty();
       restoreLastRemoval();
     });
+  }
+
+  /** Takes some rows of a day from its loads, which keep their other rows of that day. */
+  private void overwriteRange() throws Exception {
+    LocalDate day = firstDay.plusDays(DAY_COUNT - 1);
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn(
+            "COPY events (ts, site, account) FROM STDIN (FORMAT csv, REPLACE_START '%s 03:00Z', REPLACE_END '%s 20:00Z')"
+                .formatted(day, day),
+            new StringReader(day + " 04:00Z,1,1001\n"));
   }
 
   /** Runs an action of ALTER TABLE, which must drop what has been learned of {@code column}. */

@@ -18,8 +18,8 @@ record IndexSelector(
     Table table, Appraiser appraiser, Function<Collection<Expression>, RowSample> sampler) {
   private static final int MIN_QUERY_COUNT = 4;
 
-  /** With fewer values in a day, a key has a hit in nearly every page. */
-  private static final int MIN_KEY_COUNT = 2 * LookupPolicy.ROWS_PER_HIT;
+  /** A more frequent key has a hit in most pages. */
+  private static final double MAX_KEY_FREQUENCY = 0.25 / LookupPolicy.ROWS_PER_HIT;
 
   List<Candidate> selectIndexes(List<WorkloadLog.TemplateUsage> usages) {
     List<Candidate> candidates = new ArrayList<>();
@@ -27,7 +27,7 @@ record IndexSelector(
       if (usage.template() instanceof LookupTemplate template
           && usage.queryCount() >= MIN_QUERY_COUNT) {
         Candidate candidate = appraiseIndex(template, usage);
-        if (candidate != null && (candidate.extended() != null || hasManyValues(template.key()))) {
+        if (candidate != null && (candidate.extended() != null || hasRareValues(template.key()))) {
           candidates.add(candidate);
         }
       }
@@ -60,8 +60,8 @@ record IndexSelector(
             usage.getRowNanos()));
   }
 
-  private boolean hasManyValues(Expression key) {
+  private boolean hasRareValues(Expression key) {
     RowSample sample = sampler.apply(List.of(key));
-    return sample.hasValues(key) && sample.estimateGroupCount(List.of(key)) >= MIN_KEY_COUNT;
+    return sample.hasValues(key) && sample.estimateMedianFrequency(key) <= MAX_KEY_FREQUENCY;
   }
 }

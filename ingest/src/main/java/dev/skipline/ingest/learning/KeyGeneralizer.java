@@ -33,6 +33,9 @@ final class KeyGeneralizer {
   /** By derived key, the alternatives to its columns, the most general first. */
   private final Map<Expression, List<Expression>> alternatives = new HashMap<>();
 
+  /** The queries that have needed each set of columns for a derived key. */
+  private final Map<Set<Expression.ColumnReference>, Double> queryCountsByColumns = new HashMap<>();
+
   /** Takes usages of {@link GroupTemplate}s, the costliest first. */
   KeyGeneralizer(List<TemplateUsage> usages) {
     this.usages = usages;
@@ -45,6 +48,7 @@ final class KeyGeneralizer {
     queryCounts.forEach((key, queryCount) -> {
       if (key instanceof Expression.Call) {
         alternatives.put(key, listAlternatives(key, queryCount));
+        queryCountsByColumns.merge(Expressions.collectColumns(key), queryCount, Double::sum);
       }
     });
   }
@@ -116,7 +120,12 @@ final class KeyGeneralizer {
                     sample.hasValues(column)
                         && column.type().getRepresentation() != Representation.OBJECT);
     double bestCount = allowsColumns ? sample.estimateGroupCount(best) : Double.POSITIVE_INFINITY;
-    best = allowsColumns ? best : List.of(key);
+    // A key that the sample lacks leaves its template out.
+    boolean isOneSession =
+        bestCount > MAX_SMALL_KEY_COUNT
+            && queryCountsByColumns.getOrDefault(Expressions.collectColumns(key), 0.0)
+                <= MIN_PREDICATE_QUERY_COUNT;
+    best = allowsColumns && !isOneSession ? best : List.of(key);
     for (Expression alternative : alternatives.getOrDefault(key, List.of())) {
       if (bestCount > MAX_SMALL_KEY_COUNT && sample.hasValues(alternative)) {
         double count = sample.estimateGroupCount(List.of(alternative));

@@ -162,6 +162,19 @@ final class RowSample {
     return Math.min(1, groupCount / bucketRowCount);
   }
 
+  /** Returns the share of the rows that have the same value as the median row, by that share. */
+  double estimateMedianFrequency(Expression key) {
+    int[] counts = requireNonNull(keySizeCounts.get(key));
+    int rareRowCount = 0;
+    for (int size = 1; size < MAX_GROUP_SIZE; size++) {
+      rareRowCount += size * counts[size];
+      if (2 * rareRowCount >= rowCount) {
+        return (size - 1.0) / Math.max(1, rowCount);
+      }
+    }
+    return 1;
+  }
+
   /** Returns the expected number of groups in a whole day. */
   double estimateGroupCount(List<Expression> keys) {
     return dayRowCount * estimateGroupShare(keys, Timestamps.MICROS_PER_DAY);

@@ -16,6 +16,7 @@ import dev.skipline.core.type.Timestamps;
 import dev.skipline.planner.access.Coarsening;
 import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
@@ -31,11 +32,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class RollupSelectorTest {
+class SelectorTest {
   private static final long DAY_ROW_COUNT = 10_000_000;
   private static final int DAY_COUNT = 40;
   private static final int SMALL_COLUMN_COUNT = 30;
@@ -117,13 +119,13 @@ class RollupSelectorTest {
             new double[nanos.length]));
   }
 
+  private Appraiser createAppraiser() {
+    return new Appraiser(RowCounts.of(table), 1e9, 1e10, _ -> false);
+  }
+
   private List<Candidate> selectRollups() {
     return RollupSelector.selectRollups(
-        table,
-        new Appraiser(RowCounts.of(table), 1e9, 1e10, _ -> false),
-        RollupSelectorTest::createSample,
-        usages,
-        8);
+        table, createAppraiser(), SelectorTest::createSample, usages, 8);
   }
 
   private List<Set<Expression>> selectKeys() {
@@ -177,6 +179,37 @@ class RollupSelectorTest {
     assertThat(selectKeys()).isEmpty();
     addQueries(12, AgeClasses.COUNT, predicate);
     assertThat(selectKeys()).containsExactly(Set.of(predicate));
+  }
+
+  @Test
+  void columnWithManyValuesNeedsMoreThanOneSessionOfPredicates() {
+    addQueries(
+        12,
+        AgeClasses.COUNT,
+        FACTORY.createCall(">", TOWER, new Expression.Constant(5L, DataType.INTEGER)));
+    assertThat(selectKeys()).isEmpty();
+    addQueries(
+        12,
+        AgeClasses.COUNT,
+        FACTORY.createCall(">", TOWER, new Expression.Constant(9L, DataType.INTEGER)));
+    assertThat(selectKeys()).containsExactly(Set.of(TOWER));
+  }
+
+  @Test
+  void indexNeedsRareKeys() {
+    double[] nanos = new double[AgeClasses.COUNT];
+    nanos[0] = 1e12;
+    List<TemplateUsage> lookups =
+        Stream.of(PHONE, getSmallColumn(0))
+            .map(key ->
+                new TemplateUsage(
+                    new LookupTemplate(1, key), 100, 1e12, nanos, new double[nanos.length]))
+            .toList();
+    assertThat(
+            new IndexSelector(table, createAppraiser(), SelectorTest::createSample)
+                .selectIndexes(lookups))
+        .extracting(Candidate::template)
+        .containsExactly(new LookupTemplate(1, PHONE));
   }
 
   @ParameterizedTest
