@@ -137,6 +137,14 @@ public record GroupTemplate(
         .withKeys(Stream.concat(keys.stream(), other.keys.stream()).toList());
   }
 
+  /** Returns the {@linkplain TemplateCollector#measureSize size} of all its expressions. */
+  int measureSize() {
+    return new ScanOutput.Groups(keys, aggregates)
+        .streamExpressions()
+        .mapToInt(TemplateCollector::measureSize)
+        .sum();
+  }
+
   @Override
   public boolean fitsSchema(TableSchema schema) {
     return schema.hasColumns(Expressions.collectColumns(keys, aggregates));

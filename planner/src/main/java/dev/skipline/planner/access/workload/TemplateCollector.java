@@ -12,6 +12,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.AggregateStates;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -99,7 +100,8 @@ final class TemplateCollector {
     return measureSize(expression) > MAX_EXPRESSION_SIZE;
   }
 
-  private static int measureSize(Expression expression) {
+  /** Returns the number of nodes, where a long literal counts as several. */
+  static int measureSize(Expression expression) {
     return switch (expression) {
       case Call call ->
           call.arguments().size() > MAX_EXPRESSION_SIZE
@@ -107,6 +109,7 @@ final class TemplateCollector {
               : 1 + call.arguments().stream().mapToInt(TemplateCollector::measureSize).sum();
       case Constant(List<?> _, _) -> MAX_EXPRESSION_SIZE + 1;
       case Constant(String text, _) -> 1 + text.length() / CHARACTERS_PER_NODE;
+      case Constant(BigDecimal number, _) -> 1 + number.precision() / CHARACTERS_PER_NODE;
       default -> 1;
     };
   }

@@ -2,7 +2,6 @@ package dev.skipline.planner.access.workload;
 
 import dev.skipline.core.schema.TableSchema;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,10 @@ import java.util.stream.IntStream;
  * Sums the CPU time of reads per {@link Template}, and what learned projections saved. Thread-safe.
  */
 public final class WorkloadLog {
-  static final int MAX_TEMPLATE_COUNT = 4096;
+  /** A template weighs its expression nodes, each about 100 bytes of heap, but at least this. */
+  private static final int MIN_TEMPLATE_WEIGHT = 32;
+
+  private static final int MAX_TOTAL_WEIGHT = 4096 * MIN_TEMPLATE_WEIGHT;
 
   /** Far less than one query after the half-lives for which an unused projection is kept. */
   private static final double MIN_QUERY_COUNT = 1e-9;
@@ -102,20 +104,41 @@ public final class WorkloadLog {
 
   private final Map<Template, TemplateUsage> templates = new HashMap<>();
   private final Map<Integer, ProjectionUsage> projections = new HashMap<>();
+  private long totalWeight;
 
-  /** Adds {@code report}. A full log then forgets the cheapest quarter of its templates. */
+  /** Adds {@code report}. A full log then forgets the quarter with the least cost per weight. */
   public synchronized void addReport(Report report) {
-    report.templates.forEach(
-        usage -> templates.merge(usage.template, usage, TemplateUsage::addUsage));
+    for (TemplateUsage usage : report.templates) {
+      TemplateUsage previous = templates.putIfAbsent(usage.template, usage);
+      if (previous == null) {
+        totalWeight += weighTemplate(usage.template);
+      } else {
+        templates.put(previous.template, previous.addUsage(usage));
+      }
+    }
     report.projections.forEach(
         (id, usage) -> projections.merge(id, usage, ProjectionUsage::addUsage));
-    if (templates.size() > MAX_TEMPLATE_COUNT) {
+    if (totalWeight > MAX_TOTAL_WEIGHT) {
       templates.values().stream()
-          .sorted(Comparator.comparingDouble(TemplateUsage::sumNanos).reversed())
-          .skip(MAX_TEMPLATE_COUNT * 3 / 4)
+          .map(usage -> Map.entry(usage.template, usage.sumNanos() / weighTemplate(usage.template)))
+          .sorted(Map.Entry.comparingByValue())
           .toList()
-          .forEach(usage -> templates.remove(usage.template));
+          .forEach(entry -> {
+            if (totalWeight > MAX_TOTAL_WEIGHT * 3 / 4) {
+              removeTemplate(entry.getKey());
+            }
+          });
     }
+  }
+
+  private static int weighTemplate(Template template) {
+    return Math.max(
+        MIN_TEMPLATE_WEIGHT, template instanceof GroupTemplate group ? group.measureSize() : 0);
+  }
+
+  private void removeTemplate(Template template) {
+    templates.remove(template);
+    totalWeight -= weighTemplate(template);
   }
 
   public synchronized Report createReport() {
@@ -130,6 +153,7 @@ public final class WorkloadLog {
   public synchronized Report drainReport() {
     Report report = createReport();
     templates.clear();
+    totalWeight = 0;
     projections.clear();
     return report;
   }
@@ -137,7 +161,10 @@ public final class WorkloadLog {
   /** Multiplies every figure by {@code factor}, and deletes the entries that become negligible. */
   public synchronized void decayUsage(double factor) {
     templates.replaceAll((_, usage) -> usage.scaleBy(factor));
-    templates.values().removeIf(usage -> usage.queryCount < MIN_QUERY_COUNT);
+    templates.values().stream()
+        .filter(usage -> usage.queryCount < MIN_QUERY_COUNT)
+        .toList()
+        .forEach(usage -> removeTemplate(usage.template));
     projections.replaceAll(
         (_, usage) -> new ProjectionUsage(factor * usage.queryCount, factor * usage.savedNanos));
     projections.values().removeIf(usage -> usage.queryCount < MIN_QUERY_COUNT);
