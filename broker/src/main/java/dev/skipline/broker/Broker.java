@@ -29,6 +29,7 @@ import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,12 +113,12 @@ public final class Broker implements Database, AutoCloseable {
 
   @Override
   public void changeSchema(SchemaChange change, QueryContext context) {
-    openSession().changeSchema(change, context);
+    openSession(_ -> {}).changeSchema(change, context);
   }
 
   @Override
-  public SessionDatabase openSession() {
-    SessionCatalog view = new SessionCatalog(catalog);
+  public SessionDatabase openSession(Consumer<SqlException> terminateSession) {
+    SessionCatalog view = new SessionCatalog(catalog, terminateSession);
     return new BrokerSession(this, view, loads.withCatalog(view));
   }
 

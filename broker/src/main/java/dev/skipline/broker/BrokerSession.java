@@ -2,6 +2,7 @@ package dev.skipline.broker;
 
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.SessionCatalog;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
@@ -14,6 +15,7 @@ import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +44,8 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
-  public SessionDatabase openSession() {
-    return broker.openSession();
+  public SessionDatabase openSession(Consumer<SqlException> terminateSession) {
+    return broker.openSession(terminateSession);
   }
 
   @Override
@@ -54,6 +56,11 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   @Override
   public void stageChanges(long loadVersion, Runnable action) {
     catalog.stageChanges(loadVersion, action);
+  }
+
+  @Override
+  public void recordCopy(Set<Long> tableIds, long loadVersion) {
+    catalog.recordCopy(tableIds, loadVersion);
   }
 
   @Override

@@ -15,9 +15,12 @@ import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +40,23 @@ public final class SessionCatalog implements Catalog {
   private record View(CatalogState base, CatalogState state) {}
 
   private final CatalogClient client;
+  private final Consumer<SqlException> terminateSession;
 
   // Guarded by this.
   private final List<TransactionStep> steps = new ArrayList<>();
+
+  /** By table ID, the load version at which the transaction first stored rows from that table. */
+  private final Map<Long, Long> copyVersions = new HashMap<>();
+
   private TemporaryTables temporaryTables = TemporaryTables.EMPTY;
   private @Nullable View view;
 
   /** The load version that the statement being staged has read; null between such statements. */
   private volatile @Nullable Long stagingVersion;
 
-  public SessionCatalog(CatalogClient client) {
+  /** {@code terminateSession} is called when the files of a temporary table have expired. */
+  public SessionCatalog(CatalogClient client, Consumer<SqlException> terminateSession) {
+    this.terminateSession = terminateSession;
     this.client = client;
   }
 
@@ -66,6 +76,15 @@ public final class SessionCatalog implements Catalog {
     } finally {
       stagingVersion = null;
     }
+  }
+
+  /** Keeps later steps from discarding the loads of {@code tableIds} that a copy of them lacks. */
+  public synchronized void recordCopy(Set<Long> tableIds, long loadVersion) {
+    tableIds.forEach(tableId -> copyVersions.putIfAbsent(tableId, loadVersion));
+  }
+
+  private synchronized long getCopyVersion(long tableId) {
+    return copyVersions.getOrDefault(tableId, Long.MAX_VALUE);
   }
 
   private boolean isStaging() {
@@ -130,10 +149,13 @@ public final class SessionCatalog implements Catalog {
 
   private CatalogState replaySteps(CatalogState base) {
     if (temporaryTables.hasExpiredWrite(base)) {
-      dropTemporaryTables();
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "the temporary tables of this session were dropped, because its broker lost contact with the catalog");
+      // Without the tables, their names would denote the permanent tables that they hide.
+      SqlException reason =
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because its temporary tables expired while the broker had no contact with the catalog");
+      terminateSession.accept(reason);
+      throw reason;
     }
     CatalogState state = temporaryTables.addToState(base);
     try {
@@ -170,10 +192,11 @@ public final class SessionCatalog implements Catalog {
           () -> changes.forEach(each -> changeSchema(each, authorizations)));
     } else {
       checkRemovalsCommitted(change);
+      long loadVersion = requireNonNullElse(stagingVersion, before.loadVersion());
       addStep(
           new TransactionStep(
               TransactionStep.createChecks(
-                  before, trial.state(), requireNonNullElse(stagingVersion, before.loadVersion())),
+                  before, trial.state(), tableId -> Math.min(loadVersion, getCopyVersion(tableId))),
               reserveIds(command, trial),
               authorizations,
               isTemporary,
@@ -338,6 +361,7 @@ public final class SessionCatalog implements Catalog {
     Set<Long> writeIds = collectWriteIds(steps);
     writeIds.addAll(temporaryTables.writeIds());
     steps.clear();
+    copyVersions.clear();
     temporaryTables = remainingTables;
     view = null;
     writeIds.forEach(this::abortWrite);
@@ -345,6 +369,9 @@ public final class SessionCatalog implements Catalog {
 
   /** Discards all but the first {@code stepCount} steps. */
   public synchronized void rollBackSteps(int stepCount) {
+    if (stepCount == 0) {
+      copyVersions.clear();
+    }
     List<TransactionStep> discarded =
         steps.subList(Math.min(stepCount, steps.size()), steps.size());
     if (!discarded.isEmpty()) {

@@ -8,11 +8,13 @@ import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /**
  * An uncommitted change of a session.
@@ -39,22 +41,31 @@ record TransactionStep(
 
   /**
    * Returns the preconditions of the definition that leads from {@code before} to {@code after}.
-   * Later steps rely on its column IDs, and do not copy the loads after {@code loadVersion}.
+   * Later steps rely on its column IDs.
+   *
+   * @param getLoadVersion maps a table ID to the version of the last load that may be discarded
    */
   static List<CatalogCommand> createChecks(
-      CatalogState before, CatalogState after, long loadVersion) {
+      CatalogState before, CatalogState after, LongUnaryOperator getLoadVersion) {
     List<CatalogCommand> checks = new ArrayList<>();
     for (TableSchema table : listChangedTables(before, after)) {
       Table changed = after.findTable(table.id());
       boolean discardsData =
           changed == null
+              || countRows(changed) < countRows(before.getTable(table.id()))
               || !Lists.transform(changed.schema().columns(), Column::id)
                   .containsAll(Lists.transform(table.columns(), Column::id));
       checks.add(
           new CatalogCommand.CheckTable(
-              table.id(), table.epoch(), discardsData ? loadVersion : null));
+              table.id(),
+              table.epoch(),
+              discardsData ? getLoadVersion.applyAsLong(table.id()) : null));
     }
     return checks;
+  }
+
+  private static long countRows(Table table) {
+    return table.getParts(Projection.BASE_ID).getRowCount();
   }
 
   /** Returns the commands of this step, with {@code finalCommand} in place of its own. */

@@ -1,10 +1,12 @@
 package dev.skipline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 
@@ -28,6 +30,8 @@ final class CompatibilityReruns {
     runLoad(cluster, "untimed", first, second).assertSuccess();
     assertRefused(runLoad(cluster, "timed", first));
     assertStrayRowsRefuseOnlyFewRows(cluster, directory);
+
+    assertNewWritesAreRefused(cluster);
 
     String dataDirectory = cluster.getLocalCluster().getDirectory().toString();
     StorageFaults.waitUntil(
@@ -54,6 +58,20 @@ final class CompatibilityReruns {
     assertThat(cluster.queryRows("SELECT id FROM timed ORDER BY id"))
         .containsExactly("1", "2", "3", "4", "5");
     assertThat(cluster.queryRows("SELECT id FROM untimed ORDER BY id")).containsExactly("1", "3");
+  }
+
+  private static void assertNewWritesAreRefused(TestCluster cluster) {
+    for (String sql :
+        List.of(
+            "INSERT INTO timed VALUES (9)",
+            "TRUNCATE timed",
+            "CREATE TABLE copied AS TABLE timed",
+            "CREATE TEMP TABLE copied (id int)",
+            "CREATE TABLE required (id int NOT NULL)",
+            "BEGIN; CREATE TABLE one (id int); CREATE TABLE two (id int); COMMIT")) {
+      assertThatThrownBy(() -> cluster.executeSql(sql), "%s", sql)
+          .hasMessageContaining("until every node is upgraded");
+    }
   }
 
   private static void assertStrayRowsRefuseOnlyFewRows(TestCluster cluster, Path directory)

@@ -53,8 +53,10 @@ public final class HistoryRecorder {
   public void recordDuring(Workers.Task foreground, Workers.Task... extraClients)
       throws IOException, SQLException, InterruptedException {
     RestoringClient restorer = new RestoringClient(context, createRandom(-2));
+    TransactionClient transactions = new TransactionClient(context);
     try (var connection = context.openConnection(0)) {
       restorer.createTable(connection);
+      transactions.createTables(connection);
       for (String statement : context.table().renderDdl()) {
         ConnectionPool.executeSql(connection, statement);
       }
@@ -74,6 +76,8 @@ public final class HistoryRecorder {
             _ -> restorer.runWrites()));
     tasks.addAll(List.of(extraClients));
     tasks.add(this::runExchanges);
+    tasks.add(index -> transactions.runInserts(createRandom(index)));
+    tasks.add(index -> transactions.runMoves(createRandom(index)));
     Workers.runTasks(
         tasks.size(),
         tasks.size(),
@@ -84,9 +88,13 @@ public final class HistoryRecorder {
             context.stopSignal().countDown();
           }
         });
-    if (!new WritingClient(context.withTimeout(FINAL_LOAD_TIMEOUT), createRandom(-4))
-        .runLoad(context.nextLoadNumber().getAndIncrement(), null)) {
+    WritingClient finalClient =
+        new WritingClient(context.withTimeout(FINAL_LOAD_TIMEOUT), createRandom(-4));
+    if (!finalClient.runLoad(context.nextLoadNumber().getAndIncrement(), null)) {
       context.history().appendViolation("recovery: the final load was not acknowledged");
+    }
+    if (!finalClient.sendRequest("check moved rows", false, transactions::checkTables)) {
+      context.history().appendViolation("P1: the final check of the moved rows failed");
     }
     try (ReadingClient client = new ReadingClient(context)) {
       for (int broker = 0; broker < context.urls().size(); broker++) {

@@ -10,19 +10,29 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.WideDecimals;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.spill.SpillFile;
 import dev.skipline.planner.binder.AssignmentBinder;
 import dev.skipline.planner.binder.BindContext;
 import dev.skipline.planner.binder.BoundQuery;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlStatement;
+import dev.skipline.sql.TypeName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT and CREATE TABLE AS. Their rows join the transaction's load of the table. */
 public record InsertExecutor(
     RunningStatement statement, QueryProcessor processor, Transaction transaction) {
+  private static final String CREATE_TAG = "CREATE TABLE AS";
+
   /** Returns the function that binds the rows of {@code insert} with the types of their columns. */
   public static Function<BindContext, BoundQuery> createBinder(
       SqlStatement.Insert insert, QueryProcessor processor) {
@@ -53,56 +63,106 @@ public record InsertExecutor(
     transaction.checkWritable();
     Transaction.checkUpgraded(statement.getDatabase(), "INSERT");
     TableSchema table = processor.getTable(insert.table());
-    long rowCount =
-        appendRows(table, listTargets(insert, table), createBinder(insert, processor), parameters);
+    Function<BindContext, BoundQuery> binder = createBinder(insert, processor);
+    authorizeLoad(table, statement);
+    if (insert.readsRelations()) {
+      recordCopy(binder, parameters);
+    }
+    long rowCount = appendQueryRows(table, listTargets(insert, table), binder, parameters);
     transaction.addInsertTarget(insert.table());
     return "INSERT 0 " + rowCount;
   }
 
-  private long appendRows(
+  private void recordCopy(Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+    statement
+        .getDatabase()
+        .recordCopy(processor.collectReadTableIds(binder, parameters), statement.getLoadVersion());
+  }
+
+  private long appendQueryRows(
       TableSchema table,
       List<Column> targets,
       Function<BindContext, BoundQuery> binder,
       List<Constant> parameters) {
-    authorizeLoad(table, statement);
     QueryProcessor.PlannedQuery query = processor.planQuery(binder, parameters);
-    List<Column> columns = targets.subList(0, query.columns().size());
+    return appendRows(table, targets.subList(0, query.columns().size()), query::openForLoad);
+  }
+
+  private long appendRows(TableSchema table, List<Column> columns, Supplier<BatchCursor> openRows) {
     TableLoad load = transaction.joinLoad(table, columns);
-    try (BatchCursor rows = query.openForLoad()) {
+    try (BatchCursor rows = openRows.get()) {
       long rowCount = load.appendRows(rows, columns, statement.getContext());
       statement.addRows(rowCount);
       return rowCount;
     }
   }
 
-  /** Returns the command tag. */
+  /**
+   * Returns the command tag. The query reads the statement's snapshot, in which the new table hides
+   * no other.
+   */
   public String createTable(SqlStatement.CreateTableAs create, List<Constant> parameters) {
     transaction.checkWritable();
     SessionDatabase database = statement.getDatabase();
-    Transaction.checkUpgraded(database, "CREATE TABLE AS");
-    BoundQuery outputs = processor.checkQuery(pass -> pass.bindQuery(create.query()), parameters);
+    Transaction.checkUpgraded(database, CREATE_TAG);
+    Function<BindContext, BoundQuery> binder = pass -> pass.bindQuery(create.query());
+    List<Column> columns =
+        ResultColumns.listColumns(
+            processor.checkQuery(binder, parameters),
+            processor.getDeclaredNumerics(),
+            create.columnNames());
+    TableSchema table =
+        stageTable(
+            create,
+            columns,
+            index ->
+                MeasuredRows.isMeasured(columns.get(index))
+                    ? DataType.ofWideDecimal(WideDecimals.MAX_PRECISION, MeasuredRows.MIN_SCALE)
+                    : columns.get(index).type());
+    if (table == null || !create.hasData()) {
+      return CREATE_TAG;
+    }
+    authorizeLoad(table, statement);
+    List<Column> targets = new ArrayList<>(table.columns());
+    columns.stream()
+        .filter(MeasuredRows::isMeasured)
+        .forEach(column -> targets.set(column.id() - 1, column));
+    Function<BindContext, BoundQuery> rowBinder =
+        pass -> AssignmentBinder.bindRows(create.query(), targets, true, pass);
+    if (targets.equals(table.columns())) {
+      recordCopy(binder, parameters);
+      return "SELECT " + appendQueryRows(table, targets, rowBinder, parameters);
+    }
+    // The provisional table has shown that the definition is valid, before the query runs.
+    database.rollBackStagedChanges(database.getStagedCount() - 1);
+    recordCopy(binder, parameters);
+    try (SpillFile file = processor.getSpillSpace().createFile();
+        BatchCursor rows = processor.planQuery(rowBinder, parameters).openCursor()) {
+      MeasuredRows measured = new MeasuredRows(rows, targets, file);
+      table = stageTable(create, columns, measured::chooseType);
+      return table == null
+          ? CREATE_TAG
+          : "SELECT " + appendRows(table, table.columns(), measured::openCursor);
+    }
+  }
+
+  /** Returns the new table, or null if IF NOT EXISTS finds its name in use. */
+  private @Nullable TableSchema stageTable(
+      SqlStatement.CreateTableAs create, List<Column> columns, IntFunction<DataType> getType) {
+    List<SqlStatement.ColumnDefinition> definitions = new ArrayList<>();
+    for (Column column : columns) {
+      TypeName type = new TypeName("", getType.apply(definitions.size()));
+      definitions.add(new SqlStatement.ColumnDefinition(column.name(), type, false));
+    }
     DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
     var _ =
         executor.resolveDefinition(
             new SqlStatement.CreateTable(
-                create.name(),
-                create.ifNotExists(),
-                ResultColumns.defineColumns(
-                    outputs, processor.getDeclaredNumerics(), create.columnNames()),
-                create.options()));
+                create.name(), create.ifNotExists(), definitions, create.options()));
+    SessionDatabase database = statement.getDatabase();
     int stagedCount = database.getStagedCount();
     transaction.stageCreation(
         () -> executor.commitChanges(statement.getContext()), statement.getLoadVersion());
-    if (!create.hasData() || database.getStagedCount() == stagedCount) {
-      return "CREATE TABLE AS";
-    }
-    TableSchema table = database.getLastCreatedTable();
-    // The query reads the statement's snapshot, in which the new table hides no other.
-    return "SELECT "
-        + appendRows(
-            table,
-            table.columns(),
-            pass -> AssignmentBinder.bindRows(create.query(), table.columns(), true, pass),
-            parameters);
+    return database.getStagedCount() == stagedCount ? null : database.getLastCreatedTable();
   }
 }

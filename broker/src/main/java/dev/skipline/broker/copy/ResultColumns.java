@@ -9,8 +9,6 @@ import dev.skipline.planner.binder.BoundQuery;
 import dev.skipline.planner.binder.DeclaredNumerics;
 import dev.skipline.planner.binder.NumericScales;
 import dev.skipline.sql.SqlErrors;
-import dev.skipline.sql.SqlStatement;
-import dev.skipline.sql.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,9 +16,12 @@ import java.util.List;
 final class ResultColumns {
   private ResultColumns() {}
 
-  /** {@code names} replace those of the leading outputs. */
-  static List<SqlStatement.ColumnDefinition> defineColumns(
-      BoundQuery query, DeclaredNumerics numerics, List<String> names) {
+  /**
+   * Returns the columns, where a numeric whose scale has no bound keeps the type NUMERIC.
+   *
+   * @param names replace those of the leading outputs
+   */
+  static List<Column> listColumns(BoundQuery query, DeclaredNumerics numerics, List<String> names) {
     List<Column> outputs = numerics.listColumns(query);
     if (names.size() > outputs.size()) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
@@ -28,28 +29,23 @@ final class ResultColumns {
     if (outputs.isEmpty()) {
       throw SqlErrors.createUnsupportedError("a table without columns");
     }
-    List<SqlStatement.ColumnDefinition> columns = new ArrayList<>();
+    List<Column> columns = new ArrayList<>();
     NumericScales scales = new NumericScales(query.plan());
     for (Column output : outputs) {
       String name = columns.size() < names.size() ? names.get(columns.size()) : output.name();
       DataType type =
           output.type().equals(DataType.NUMERIC)
-              ? chooseNumericType(
-                  name, scales.computeScale(query.plan().outputs().get(columns.size())))
+              ? chooseNumericType(scales.computeScale(query.plan().outputs().get(columns.size())))
               : output.type();
-      columns.add(new SqlStatement.ColumnDefinition(name, new TypeName("", type), false));
+      columns.add(new Column(columns.size() + 1, name, type));
     }
     return columns;
   }
 
   /** A stored numeric has one scale, which must round no value. */
-  private static DataType chooseNumericType(String columnName, int scale) {
-    if (scale > DataType.MAX_DECIMAL_PRECISION) {
-      throw SqlException.of(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "column \"%s\" is a numeric without a fixed scale; round it, or cast it to numeric(precision, scale) or double precision",
-          columnName);
-    }
-    return DataType.ofWideDecimal(WideDecimals.MAX_PRECISION, scale);
+  private static DataType chooseNumericType(int scale) {
+    return scale > DataType.MAX_DECIMAL_PRECISION
+        ? DataType.NUMERIC
+        : DataType.ofWideDecimal(WideDecimals.MAX_PRECISION, scale);
   }
 }

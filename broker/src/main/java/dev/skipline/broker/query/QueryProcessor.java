@@ -26,6 +26,7 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.planner.binder.BindContext;
 import dev.skipline.planner.binder.BindingEnvironment;
 import dev.skipline.planner.binder.BoundQuery;
@@ -268,6 +269,10 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       }
     }
     return null;
+  }
+
+  public SpillSpace getSpillSpace() {
+    return environment.getSpillSpace();
   }
 
   /** Returns the definition of a table, or throws. */

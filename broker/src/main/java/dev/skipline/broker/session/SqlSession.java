@@ -79,7 +79,7 @@ final class SqlSession implements Session {
     control = new SessionControl(manager);
     activity = new SessionActivity(settings);
     cursors = new SessionCursors(control::suspendResults);
-    database = manager.database.openSession();
+    database = manager.database.openSession(control::terminateSession);
     this.transaction = new Transaction(settings, cursors, database);
     statements = new SessionStatements(this, transaction);
   }

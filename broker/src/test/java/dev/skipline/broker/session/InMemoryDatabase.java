@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.memory.MemoryBudget;
@@ -258,7 +259,7 @@ final class InMemoryDatabase implements SessionDatabase {
   }
 
   @Override
-  public SessionDatabase openSession() {
+  public SessionDatabase openSession(Consumer<SqlException> terminateSession) {
     return this;
   }
 
@@ -287,6 +288,11 @@ final class InMemoryDatabase implements SessionDatabase {
   @Override
   public void stageChanges(long loadVersion, Runnable action) {
     throw new UnsupportedOperationException("stageChanges");
+  }
+
+  @Override
+  public void recordCopy(Set<Long> tableIds, long loadVersion) {
+    throw new UnsupportedOperationException("recordCopy");
   }
 
   @Override

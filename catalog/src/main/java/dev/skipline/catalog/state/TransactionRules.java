@@ -99,7 +99,7 @@ public final class TransactionRules {
       if (!load.removed() && version > loadVersion && version <= state.loadVersion()) {
         throw SqlException.of(
             SqlState.SERIALIZATION_FAILURE,
-            "load \"%s\" of table \"%s\" was committed after the statement that would discard it began",
+            "load \"%s\" of table \"%s\" was committed after this transaction copied the table or began to discard its rows",
             load.loadId(),
             table.name());
       }

@@ -5,7 +5,12 @@ import static dev.skipline.integration.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.integration.TestCluster;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.server.node.CatalogAccess;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.StringReader;
@@ -319,7 +324,69 @@ class WriteTest {
         "SELECT sum(id::bigint) a, round(avg(id), 2) b, -sum(id * 0.25) * 1.5 c, coalesce(max(id * 0.5), 0) d, sum(sum(id::bigint)) OVER () e, 'numbers'::regclass f FROM numbers";
     executeSql(admin, "CREATE TABLE totals AS " + query);
     assertThat(queryRows(admin, "TABLE totals")).isEqualTo(queryRows(admin, query));
-    assertFails(admin, "0A000", "SELECT sum(id::bigint) / 3 INTO ratios FROM numbers");
+  }
+
+  @Test
+  void quotientsAreStoredExactly() throws SQLException {
+    String query =
+        "SELECT id / 9000 k, avg(id) a, 1.0 / (1 + sum(id)) b, (SELECT avg(id) FROM numbers) c, avg(nullif(id, id)) d, -1e30 / count(*) e FROM numbers WHERE id < 20000 GROUP BY 1";
+    executeSql(admin, "CREATE TABLE ratios AS " + query);
+    assertThat(queryRows(admin, "SELECT count(*) FROM ratios")).containsExactly("3");
+    assertThat(queryRows(admin, "TABLE ratios EXCEPT " + query)).isEmpty();
+
+    executeSql(admin, "SELECT id / 3.0 AS third INTO TEMP thirds FROM numbers WHERE false");
+    executeSql(admin, "INSERT INTO thirds VALUES (2 / 3.0)");
+    assertThat(queryRows(admin, "TABLE thirds")).containsExactly("0.6666666666666667");
+    assertFails(
+        admin, "22003", "SELECT x / 3 INTO too_wide FROM (VALUES (1e30), (1e-9)) AS extremes (x)");
+    assertFails(admin, "42P01", "TABLE too_wide");
+  }
+
+  @Test
+  void movingRowsNeverDiscardsLoadThatCopyLacks() throws SQLException {
+    executeSql(admin, "CREATE TABLE moved (id int); CREATE TABLE moved_archive (id int)");
+    List<String> copies =
+        List.of(
+            "INSERT INTO moved_archive TABLE moved",
+            "CREATE TEMP TABLE deduplicated AS SELECT DISTINCT id FROM moved",
+            "CREATE TABLE moved_average AS SELECT avg(id) FROM moved");
+    for (String copy : copies) {
+      for (String removal : List.of("TRUNCATE moved", "DROP TABLE moved")) {
+        executeSql(admin, "BEGIN;" + copy);
+        executeSql(other, "INSERT INTO moved VALUES (1)");
+        assertFails(admin, "40001", removal + "; COMMIT");
+        executeSql(admin, "ROLLBACK");
+      }
+    }
+    // Neither a copy of another table nor that of an earlier transaction conflicts.
+    executeSql(admin, "BEGIN; INSERT INTO moved TABLE moved_archive");
+    executeSql(other, "INSERT INTO moved VALUES (1)");
+    executeSql(admin, copies.getFirst() + "; TRUNCATE moved; COMMIT");
+    assertThat(queryRows(admin, "SELECT count(*) FROM moved_archive")).containsExactly("7");
+  }
+
+  @Test
+  void expiredTemporaryTableEndsItsSession() throws Exception {
+    executeSql(admin, "CREATE TABLE hidden AS SELECT 1 AS id");
+    executeSql(other, "CREATE TEMP TABLE hidden AS SELECT 2 AS id");
+    CatalogAccess access = cluster.getLocalCluster().getCatalogAccess();
+    try (RpcClient rpc = new RpcClient(access.readClusterSecret());
+        CatalogClient catalog = new CatalogClient(rpc, access.listMembers());
+        CatalogLease lease = catalog.readState()) {
+      // The leader does this to the writes of a broker that has not renewed them.
+      lease
+          .getState()
+          .openWrites()
+          .forEach((writeId, tableId) -> {
+            if (lease.getState().findTable(tableId) == null) {
+              catalog.submitCommand(new CatalogCommand.AbortWrite(writeId));
+            }
+          });
+    }
+    assertFails(other, "57P01", "TRUNCATE hidden");
+    assertThatThrownBy(() -> executeSql(other, "TRUNCATE hidden")).isInstanceOf(SQLException.class);
+    assertThat(other.isValid(10)).isFalse();
+    assertThat(queryRows(admin, "TABLE hidden")).containsExactly("1");
   }
 
   @Test

@@ -1,9 +1,11 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** What SQL sessions need from the cluster. Methods block and throw {@code SqlException}. */
 public interface Database {
@@ -19,6 +21,6 @@ public interface Database {
   /** Commits {@code change}. For a new projection, returns once it is ready. */
   void changeSchema(SchemaChange change, QueryContext context);
 
-  /** Returns the view of a new session. */
-  SessionDatabase openSession();
+  /** Returns the view of a new session, which must end if its temporary tables expire. */
+  SessionDatabase openSession(Consumer<SqlException> terminateSession);
 }

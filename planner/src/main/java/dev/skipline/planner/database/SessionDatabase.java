@@ -2,6 +2,7 @@ package dev.skipline.planner.database;
 
 import dev.skipline.core.schema.TableSchema;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ public interface SessionDatabase extends Database {
    * @param loadVersion the transaction fails if the changes would discard a later load
    */
   void stageChanges(long loadVersion, Runnable action);
+
+  /** Makes the transaction fail if it goes on to discard a later load of one of the tables. */
+  void recordCopy(Set<Long> tableIds, long loadVersion);
 
   int getStagedCount();
 
