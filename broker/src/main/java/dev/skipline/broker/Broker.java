@@ -1,11 +1,12 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.cache.JoinInputCache;
+import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.session.BrokerPeers;
 import dev.skipline.broker.stage.GroupExchange;
+import dev.skipline.broker.table.SuspendedProjections;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
@@ -18,6 +19,7 @@ import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
+import dev.skipline.ingest.learning.WorkloadReporter;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.SessionDatabase;
@@ -30,6 +32,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +49,9 @@ public final class Broker implements Database, AutoCloseable {
   private final RemotePartStorage storage;
   private final ResultCache resultCache;
   private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
-  private final JoinInputCache joinInputs;
+  private final PlanCosts planCosts = new PlanCosts();
+  private final WorkloadReporter workload;
+  private final SuspendedProjections suspensions = new SuspendedProjections();
 
   private Broker(NodeConfig config, SpillSpace spillSpace) throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -61,8 +66,8 @@ public final class Broker implements Database, AutoCloseable {
     catalog.addStateListener(router::updateState);
     // Statements may take half of the heap, and the garbage collector needs room beyond the caches.
     storage = new RemotePartStorage(router, new GroupExchange(router), heapBytes / 6);
-    resultCache = new ResultCache(heapBytes / 8);
-    joinInputs = new JoinInputCache(heapBytes / 16);
+    resultCache = new ResultCache(heapBytes * 3 / 16);
+    workload = new WorkloadReporter(catalog);
     loads =
         new LoadCoordinator(
             catalog, client, server, config.address(), config.dataDirectory().resolve("temporary"));
@@ -99,7 +104,11 @@ public final class Broker implements Database, AutoCloseable {
   }
 
   public List<VirtualTable> getSystemTables() {
-    return new SystemTables(catalog, new FileClient(client)).listTables();
+    return Stream.of(
+            new SystemTables(catalog, new FileClient(client)).listTables(),
+            new LearningTables(catalog).listTables())
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override
@@ -108,7 +117,8 @@ public final class Broker implements Database, AutoCloseable {
   }
 
   Snapshot createSnapshot(CatalogLease lease) {
-    return new BrokerSnapshot(lease, storage, resultCache, joinInputs, topGroupsHistory);
+    return new BrokerSnapshot(
+        lease, storage, resultCache, planCosts, topGroupsHistory, workload.getLog(), suspensions);
   }
 
   @Override
@@ -125,6 +135,7 @@ public final class Broker implements Database, AutoCloseable {
   @Override
   public void close() {
     server.close();
+    workload.close();
     catalog.close();
     client.close();
   }

@@ -1,18 +1,23 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.cache.JoinInputCache;
+import dev.skipline.broker.cache.JoinInputs;
+import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.PlanResults;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.stage.StageBuilder;
+import dev.skipline.broker.table.LearningReader;
+import dev.skipline.broker.table.SuspendedProjections;
 import dev.skipline.broker.table.SynopsisStatistics;
 import dev.skipline.broker.table.TableReader;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.Plan;
+import dev.skipline.planner.access.workload.WorkloadLog;
 import dev.skipline.planner.database.BrokerPlans;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
@@ -31,8 +36,10 @@ record BrokerSnapshot(
     CatalogLease lease,
     RemotePartStorage storage,
     ResultCache cache,
-    JoinInputCache joinInputs,
-    TopGroupsHistory history)
+    PlanCosts planCosts,
+    TopGroupsHistory history,
+    WorkloadLog workload,
+    SuspendedProjections suspensions)
     implements Snapshot {
   @Override
   public long getLoadVersion() {
@@ -45,6 +52,16 @@ record BrokerSnapshot(
   }
 
   @Override
+  public Namespace getNamespace() {
+    return lease.getState().namespace();
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return lease.getState().featureLevel();
+  }
+
+  @Override
   public Map<String, User> getUsers() {
     return lease.getState().users();
   }
@@ -54,8 +71,18 @@ record BrokerSnapshot(
     return createReader(query, context).executeQuery();
   }
 
-  private TableReader createReader(TableQuery query, QueryContext context) {
-    return new TableReader(query, storage, cache, history, context);
+  private LearningReader createReader(TableQuery query, QueryContext context) {
+    LearningReader reader =
+        new LearningReader(
+            query,
+            (planned, observer) ->
+                new TableReader(planned, storage, cache, history, context, observer),
+            suspensions,
+            context);
+    if (lease.getState().isLearning()) {
+      reader.setLog(workload, lease.getState().learning());
+    }
+    return reader;
   }
 
   @Override
@@ -74,16 +101,18 @@ record BrokerSnapshot(
   @Override
   public @Nullable Batch readJoinInput(
       TableQuery query, QueryContext context, Supplier<@Nullable Batch> reader) {
-    return joinInputs.readThrough(query, context, reader);
+    return new JoinInputs(cache).readThrough(query, context, reader);
   }
 
   @Override
   public BatchCursor readPlanResult(
       Plan plan,
+      boolean usesExchange,
       Function<String, Table> tables,
       QueryContext context,
       Supplier<BatchCursor> source) {
-    return new PlanResults(tables, storage, cache, context).readThrough(plan, source);
+    return new PlanResults(tables, storage, cache, planCosts, context)
+        .readThrough(plan, usesExchange, source);
   }
 
   @Override
@@ -93,7 +122,7 @@ record BrokerSnapshot(
 
   @Override
   public TableStatistics getStatistics(QueryContext context) {
-    return new SynopsisStatistics(storage, joinInputs, context);
+    return new SynopsisStatistics(storage, new JoinInputs(cache), context);
   }
 
   @Override

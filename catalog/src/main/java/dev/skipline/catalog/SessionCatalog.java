@@ -217,6 +217,7 @@ public final class SessionCatalog implements Catalog {
     switch (change) {
       case SchemaChange.ChangeAll(var changes) -> changes.forEach(this::checkRemovalsCommitted);
       case SchemaChange.PurgeRemoval(long removalId) -> getCommittedRemoval(removalId);
+      case SchemaChange.RestoreColumn(long removalId) -> getCommittedRemoval(removalId);
       case SchemaChange.RestoreTable(long removalId) -> getCommittedRemoval(removalId);
       default -> {}
     }

@@ -24,11 +24,14 @@ record CreateIndexTask(SqlStatement.CreateIndex statement) implements Definition
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     TableSchema table = context.processor().getTable(statement.table());
+    RelationName tableName = RelationName.ofStoredName(table.name(), context.getNamespace());
     String name =
-        statement.name() != null ? statement.name() : chooseIndexName(table, context.processor());
+        statement.name() != null
+            ? statement.name()
+            : chooseIndexName(tableName, context.processor());
     return new RelationCreator(context)
         .prepareCreation(
-            new RelationName(RelationName.ofStoredName(table.name()).schema(), name),
+            tableName.withName(name),
             statement.ifNotExists(),
             resolved -> bindIndex(table, resolved.getStoredName()));
   }
@@ -47,13 +50,12 @@ record CreateIndexTask(SqlStatement.CreateIndex statement) implements Definition
         table.id(), new Projection.Index(0, name, false, keyIds, includedIds));
   }
 
-  private String chooseIndexName(TableSchema table, QueryProcessor processor) {
-    RelationName tableName = RelationName.ofStoredName(table.name());
-    String stem = tableName.name() + "_" + String.join("_", statement.keyColumns());
+  private String chooseIndexName(RelationName table, QueryProcessor processor) {
+    String stem = table.name() + "_" + String.join("_", statement.keyColumns());
     String prefix = Ascii.truncate(stem, SqlLimits.MAX_IDENTIFIER_LENGTH / 2, "") + "_idx";
     String name = prefix;
     for (int suffix = 1;
-        processor.getCatalog().findRelation(new RelationName(tableName.schema(), name)) != null;
+        processor.getCatalog().findRelation(table.withName(name)) != null;
         suffix++) {
       name = prefix + suffix;
     }

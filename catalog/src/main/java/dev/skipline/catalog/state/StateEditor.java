@@ -1,10 +1,10 @@
 package dev.skipline.catalog.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Sets;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -46,7 +46,9 @@ final class StateEditor {
   PSortedMap<Long, PendingWrite> pendingWrites;
   RetainedPartSet retained;
   PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
+  LearningSettings learning;
   WorkloadSettings workloads;
+  Namespace namespace;
   private String clusterId;
   private int replicaCount;
   private int featureLevel;
@@ -88,7 +90,9 @@ final class StateEditor {
     loads = previous.loads();
     retained = previous.retained();
     rowRevisions = previous.rowRevisions();
+    learning = previous.learning();
     workloads = previous.workloads();
+    namespace = previous.namespace();
   }
 
   /** Returns the value of the command's result, or throws its rejection. */
@@ -185,7 +189,11 @@ final class StateEditor {
       return 1;
     }
     new SchemaEditor(this)
-        .applyChange(new SchemaChange.DropProjection(command.tableId(), command.projectionId()));
+        .applyChange(
+            new SchemaChange.ChangeAll(
+                List.of(
+                    new SchemaChange.DropDependentViews(command.tableId(), command.projectionId()),
+                    new SchemaChange.DropProjection(command.tableId(), command.projectionId()))));
     return 0;
   }
 
@@ -214,13 +222,23 @@ final class StateEditor {
     replicaCount = count;
   }
 
+  /** Stores {@code table}, without the learned projections that a change of its columns breaks. */
   void putTable(Table table) {
-    tables = tables.minus(table.schema().name()).plus(table.schema().name(), table);
+    String name = table.schema().name();
+    Table old = tables.get(name);
+    tables =
+        tables
+            .minus(name)
+            .plus(
+                name,
+                old == null
+                    ? table
+                    : new LearningEditor(this).dropInvalidProjections(table, old.schema()));
   }
 
   /** Returns the table with the changes of this entry so far, or throws UNDEFINED_TABLE. */
   Table getTable(long tableId) {
-    return requireNonNull(tables.get(previous.getTable(tableId).schema().name()));
+    return CatalogState.getTable(tables, tableId);
   }
 
   /** Returns the live or retained part with the changes of this entry so far. */
@@ -240,7 +258,9 @@ final class StateEditor {
     }
   }
 
+  /** Records that rows of {@code days} have left or returned, and discards their learned parts. */
   void incrementRowRevisions(long tableId, Set<Integer> days) {
+    new LearningEditor(this).discardDays(tableId, days);
     if (entry.hasRulesVersion(1) && !days.isEmpty()) {
       PSortedMap<Integer, Long> revisions = rowRevisions.getOrDefault(tableId, TreePMap.empty());
       for (int day : days) {
@@ -345,10 +365,12 @@ final class StateEditor {
         pendingWrites.minusAll(Sets.difference(pendingWrites.keySet(), openWrites.keySet())),
         retained,
         rowRevisions,
+        learning,
         workloads,
         recovery,
         results,
         featureLevel,
-        skippedNodeIds);
+        skippedNodeIds,
+        namespace);
   }
 }

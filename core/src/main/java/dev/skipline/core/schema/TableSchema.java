@@ -1,9 +1,14 @@
 package dev.skipline.core.schema;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Vector;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,10 +21,12 @@ import org.jspecify.annotations.Nullable;
  * A table definition.
  *
  * @param id never reused, even by a table of the same name
+ * @param name a {@linkplain Namespace stored name}
  * @param epoch grows whenever the columns or the set of projections change
- * @param columns the visible columns, with IDs from 1
+ * @param columns the visible columns, by ascending ID
  * @param timeColumnId a DATE, TIMESTAMP or TIMESTAMPTZ column
  * @param retentionDays days of event time to keep; 0 keeps everything
+ * @param history null until a column or the sort order changes
  */
 public record TableSchema(
     long id,
@@ -29,13 +36,24 @@ public record TableSchema(
     @Nullable Integer timeColumnId,
     List<Integer> clusterColumnIds,
     List<Projection> projections,
-    int retentionDays) {
-
-  /** Begins the name of a table that only one session has. No other name begins with pg_. */
-  public static final String TEMPORARY_PREFIX = "pg_temp.";
+    int retentionDays,
+    @Nullable ColumnHistory history) {
+  /** Defines a table that has never had other columns. */
+  public TableSchema(
+      long id,
+      String name,
+      long epoch,
+      List<Column> columns,
+      @Nullable Integer timeColumnId,
+      List<Integer> clusterColumnIds,
+      List<Projection> projections,
+      int retentionDays) {
+    this(
+        id, name, epoch, columns, timeColumnId, clusterColumnIds, projections, retentionDays, null);
+  }
 
   public boolean isTemporary() {
-    return name.startsWith(TEMPORARY_PREFIX);
+    return name.startsWith(Namespace.TEMPORARY_SCHEMA + ".");
   }
 
   /**
@@ -54,9 +72,20 @@ public record TableSchema(
     }
   }
 
-  /** Returns the greatest column ID. */
+  /** Returns the greatest column ID that the table has used. */
   public int lastColumnId() {
-    return columns.stream().mapToInt(Column::id).max().orElse(0);
+    return Math.max(
+        getHistory().lastColumnId(), columns.stream().mapToInt(Column::id).max().orElse(0));
+  }
+
+  public ColumnHistory getHistory() {
+    return requireNonNullElse(history, ColumnHistory.EMPTY);
+  }
+
+  /** Returns the schema under which stored rows are rewritten, so that a restore loses no value. */
+  public TableSchema withRestorableColumns() {
+    return copyWith(
+        copy -> getHistory().droppedColumnsByRemoval().values().forEach(copy::insertColumn));
   }
 
   /** Returns a copy with the components that {@code change} assigns. */
@@ -65,22 +94,31 @@ public record TableSchema(
     change.accept(copy);
     return new TableSchema(
         copy.id,
-        name,
+        copy.name,
         copy.epoch,
         List.copyOf(copy.columns),
         timeColumnId,
-        clusterColumnIds,
+        copy.clusterColumnIds,
         List.copyOf(copy.projections),
-        copy.retentionDays);
+        copy.retentionDays,
+        copy.history);
   }
 
   /** The components that a copy may change. The collections are mutable. */
   public final class Copy {
     public long id = id();
+    public String name = name();
     public long epoch = epoch();
     public List<Column> columns = new ArrayList<>(columns());
     public List<Projection> projections = new ArrayList<>(projections());
+    public List<Integer> clusterColumnIds = clusterColumnIds();
     public int retentionDays = retentionDays();
+    public @Nullable ColumnHistory history = history();
+
+    public void insertColumn(Column column) {
+      columns.add(column);
+      columns.sort(Comparator.comparingInt(Column::id));
+    }
   }
 
   /** Returns the IDs of the base layout and of every index and rollup. */
@@ -104,6 +142,15 @@ public record TableSchema(
     columnIds.addAll(index.keyColumnIds());
     columnIds.addAll(index.includedColumnIds());
     return columnIds;
+  }
+
+  /** Whether each of {@code references} has the ID and the type of a visible column. */
+  public boolean hasColumns(Collection<Expression.ColumnReference> references) {
+    return references.stream()
+        .allMatch(reference ->
+            columns.stream()
+                .anyMatch(column ->
+                    column.id() == reference.column() && column.type().equals(reference.type())));
   }
 
   public Column getColumn(int columnId) {

@@ -1,8 +1,11 @@
 package dev.skipline.engine.dense;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.storage.encoding.KeyRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +13,12 @@ import org.jspecify.annotations.Nullable;
  * Sums and row counts in one addition per row. The slots hold at most 2^20 rows, so a long holds
  * their count above a sum of 22-bit values; the higher bits of wider values are summed separately.
  */
-final class LongSumSlots extends SlotAccumulator {
-  static final int COUNT_SHIFT = 43;
+final class LongSumSlots extends SlotAccumulator implements RowCounter {
+  private static final int COUNT_SHIFT = 43;
   private static final int NARROW_BITS = 22;
+
+  /** No sum of {@link DenseAggregator#MAX_ROW_COUNT} values of this many bits overflows. */
+  private static final int MAX_TOTALED_BITS = COUNT_SHIFT - 1;
 
   private long[] packedSums = {};
   private long[] highSums = {};
@@ -25,9 +31,10 @@ final class LongSumSlots extends SlotAccumulator {
     hasHighSums = false;
   }
 
-  /** Returns each slot's row count times 2^{@link #COUNT_SHIFT}, plus a smaller signed number. */
-  long[] getPackedSums() {
-    return packedSums;
+  @Override
+  public long countRows(int firstSlot, int slotCount) {
+    long packed = OccupiedCodes.sumRange(packedSums, firstSlot, slotCount);
+    return (packed + (1L << (COUNT_SHIFT - 1))) >>> COUNT_SHIFT;
   }
 
   @Override
@@ -39,13 +46,50 @@ final class LongSumSlots extends SlotAccumulator {
       DenseKernels.addLongs(slots, values, count, 1L << COUNT_SHIFT, packedSums);
       return;
     }
+    prepareHighSums();
+    DenseKernels.addFields(
+        slots, values, count, 0, (1L << NARROW_BITS) - 1, 1L << COUNT_SHIFT, packedSums);
+    DenseKernels.addFields(slots, values, count, NARROW_BITS, -1, 0, highSums);
+  }
+
+  private void prepareHighSums() {
     if (!hasHighSums) {
       highSums = fillSlots(highSums, packedSums.length, 0);
       hasHighSums = true;
     }
-    DenseKernels.addFields(
-        slots, values, count, 0, (1L << NARROW_BITS) - 1, 1L << COUNT_SHIFT, packedSums);
-    DenseKernels.addFields(slots, values, count, NARROW_BITS, -1, 0, highSums);
+  }
+
+  @Override
+  boolean acceptsOffsets(KeyRange range, SlotRows rows) {
+    long limit = 1L << (prefersMaskedPasses(range, rows) ? MAX_TOTALED_BITS : NARROW_BITS);
+    return range.first() >= -limit && range.getLastKey() < limit;
+  }
+
+  @Override
+  void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
+    if (!prefersMaskedPasses(range, rows)) {
+      OffsetKernels.addOffsets(
+          requireNonNull(rows.getSlots()),
+          offsets,
+          rows.getRowCount(),
+          range.step(),
+          range.first() + (1L << COUNT_SHIFT),
+          packedSums);
+      return;
+    }
+    prepareHighSums();
+    rows.sumByCode(offsets, range.maxOffset());
+    for (int code = 0; code < rows.getCodeCount(); code++) {
+      long rowCount = rows.getCodeRowCount(code);
+      long sum = range.first() * rowCount + range.step() * rows.getCodeSum(code);
+      int slot = rows.getFirstSlot(code);
+      packedSums[slot] += (rowCount << COUNT_SHIFT) + (sum & ((1L << NARROW_BITS) - 1));
+      highSums[slot] += sum >> NARROW_BITS;
+    }
+  }
+
+  private static boolean prefersMaskedPasses(KeyRange range, SlotRows rows) {
+    return SlotRows.prefersMaskedPasses(rows.countMaskedPasses(range.maxOffset()));
   }
 
   @Override

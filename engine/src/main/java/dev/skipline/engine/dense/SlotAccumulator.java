@@ -5,6 +5,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.KeyRange;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -55,9 +56,28 @@ class SlotAccumulator {
     return true;
   }
 
+  /** Whether {@link #addOffsets} takes {@code rows} of a column with this {@code range}. */
+  boolean acceptsOffsets(KeyRange range, SlotRows rows) {
+    return false;
+  }
+
+  /** Adds rows that are not NULL, given as offsets in {@code range}. */
+  void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
+    throw new UnsupportedOperationException("the accumulator takes no offsets");
+  }
+
+  /** Adds a column of any values. */
+  void addValues(SlotRows rows, Vector values) {
+    addValues(rows.getSlots(), values);
+  }
+
   /** Returns the state columns of {@code occupied}. */
   List<Vector> buildStates(OccupiedCodes occupied) {
     return List.of(LongVector.of(countValues(occupied)));
+  }
+
+  final int getSlotCount() {
+    return slotCount;
   }
 
   final long[] countValues(OccupiedCodes occupied) {

@@ -1,5 +1,7 @@
 package dev.skipline.engine.group;
 
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
 
 /** Assigns dense IDs, in first-seen order, to the distinct values of one variable-width column. */
@@ -9,6 +11,17 @@ interface ValueInterner {
    * is set, a value without an ID gets -1.
    */
   void mapValues(Vector values, int rowCount, boolean insert, int[] ids);
+
+  /** Returns the IDs of {@link #mapValues} as a vector without NULLs, in scratch arrays. */
+  default LongVector mapToIds(Vector values, boolean insert) {
+    int[] ids = ScratchArrays.takeUninitializedInts(values.size());
+    mapValues(values, values.size(), insert, ids);
+    long[] longIds = ScratchArrays.takeUninitializedLongs(values.size());
+    for (int row = 0; row < values.size(); row++) {
+      longIds[row] = ids[row];
+    }
+    return new LongVector(values.size(), longIds, null);
+  }
 
   int getValueCount();
 

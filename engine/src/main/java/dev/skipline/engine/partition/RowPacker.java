@@ -1,24 +1,22 @@
 package dev.skipline.engine.partition;
 
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.KeyHashes;
-import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Radix-partitions a batch into {@link PackedRows}. Every node assigns a key to the same partition.
  */
 public final class RowPacker {
+  private static final int[] ASCENDING_ROWS = Vectors.createSequence(0, 1 << 12);
+
   /** The row numbers ordered by partition. */
   private final int[] rows;
 
@@ -26,6 +24,12 @@ public final class RowPacker {
   private final IntArrayList ends = new IntArrayList();
 
   private final LongArrayList headers = new LongArrayList();
+
+  private RowPacker(int partition, int rowCount) {
+    rows = rowCount <= ASCENDING_ROWS.length ? ASCENDING_ROWS : Vectors.createSequence(0, rowCount);
+    ends.add(rowCount);
+    headers.add(((long) partition << 32) + rowCount);
+  }
 
   private RowPacker(long[] hashes) {
     int[] offsets = new int[PackedRows.PARTITION_COUNT];
@@ -53,22 +57,22 @@ public final class RowPacker {
 
   /** Packs each row into the partition of its hash. Rows keep their order within a partition. */
   public static Batch packBatch(Batch batch, long[] hashes) {
-    RowPacker packer = new RowPacker(hashes);
-    Vector cells = packer.packColumns(batch.columns().stream().map(ColumnLayout::of).toList());
-    Vector headers = LongVector.of(packer.headers.toLongArray());
-    return new Batch(
-        cells.size(),
-        batch.columns().size() == 2 ? List.of(cells, headers, headers) : List.of(cells, headers));
+    return new RowPacker(hashes).packColumns(batch.columns().stream().map(CellColumn::of).toList());
+  }
+
+  /** Packs {@code rowCount} rows, at least one, into one cell of {@code partition}. */
+  public static PackedRows packCell(int partition, int rowCount, List<CellColumn> columns) {
+    return new PackedRows(new RowPacker(partition, rowCount).packColumns(columns), 0);
   }
 
   private static int[] sortByPartition(long[] hashes, int[] offsets) {
     for (long hash : hashes) {
-      offsets[(int) (hash >>> (Long.SIZE - PackedRows.PARTITION_BITS))]++;
+      offsets[PackedRows.selectPartition(hash)]++;
     }
     Vectors.convertCountsToOffsets(offsets);
     int[] sorted = new int[hashes.length];
     for (int row = 0; row < hashes.length; row++) {
-      sorted[offsets[(int) (hashes[row] >>> (Long.SIZE - PackedRows.PARTITION_BITS))]++] = row;
+      sorted[offsets[PackedRows.selectPartition(hashes[row])]++] = row;
     }
     return sorted;
   }
@@ -77,56 +81,48 @@ public final class RowPacker {
     return cell == 0 ? 0 : ends.getInt(cell - 1);
   }
 
-  private record ColumnLayout(
-      @Nullable TextVector text, boolean @Nullable [] nulls, long[] numbers, long base, int width) {
-    static ColumnLayout of(Vector original) {
-      Vector column =
-          original instanceof ObjectVector objects ? ObjectCodec.encodeValues(objects) : original;
-      long[] numbers = toNumbers(column);
-      long base = DenseKernels.findGreatest(numbers, column.size(), -1);
-      long range = DenseKernels.findGreatest(numbers, column.size(), 0) - base;
-      return new ColumnLayout(
-          column instanceof TextVector text ? text : null,
-          column.nulls(),
-          numbers,
-          base,
-          Long.BYTES - Long.numberOfLeadingZeros(range) / Byte.SIZE);
-    }
-  }
-
-  private Vector packColumns(List<ColumnLayout> columns) {
+  private Batch packColumns(List<CellColumn> columns) {
     int cellCount = ends.size();
     int[] starts = new int[cellCount];
     long byteCount = 0;
     for (int cell = 0; cell < cellCount; cell++) {
       starts[cell] = (int) byteCount;
-      for (ColumnLayout column : columns) {
+      for (CellColumn column : columns) {
         byteCount += countBytes(column, getStart(cell), ends.getInt(cell));
       }
     }
     byte[] bytes = new byte[Math.toIntExact(byteCount)];
     int[] offsets = starts.clone();
     // One column at a time, so that the source of the random reads stays in the cache.
-    for (ColumnLayout column : columns) {
+    for (CellColumn column : columns) {
       for (int cell = 0; cell < cellCount; cell++) {
         offsets[cell] =
             writeColumn(column, getStart(cell), ends.getInt(cell), bytes, offsets[cell]);
       }
     }
-    return new TextVector(cellCount, bytes, starts, offsets, null);
+    Vector cells = new TextVector(cellCount, bytes, starts, offsets, null);
+    Vector counts = LongVector.of(headers.toLongArray());
+    return new Batch(
+        cellCount, columns.size() == 2 ? List.of(cells, counts, counts) : List.of(cells, counts));
   }
 
-  private long countBytes(ColumnLayout column, int from, int to) {
+  private long countBytes(CellColumn column, int from, int to) {
     long byteCount =
-        PackedRows.TRAILER_BYTES + (to - from) * (column.width + (column.nulls == null ? 0L : 1L));
+        PackedRows.TRAILER_BYTES
+            + column.dictionary.length
+            + (to - from) * (column.width + (column.nulls == null ? 0L : 1L));
     for (int i = from; column.text != null && i < to; i++) {
       byteCount += column.numbers[rows[i]];
     }
     return byteCount;
   }
 
-  private int writeColumn(ColumnLayout column, int from, int to, byte[] target, int offset) {
+  private int writeColumn(CellColumn column, int from, int to, byte[] target, int offset) {
     int end = column.text == null ? offset : writeText(column.text, from, to, target, offset);
+    if (column.dictionary.length > 0) {
+      System.arraycopy(column.dictionary, 0, target, end, column.dictionary.length);
+      end += column.dictionary.length;
+    }
     for (int i = from; column.nulls != null && i < to; i++) {
       target[end++] = (byte) (column.nulls[rows[i]] ? 1 : 0);
     }
@@ -135,26 +131,8 @@ public final class RowPacker {
     }
     LittleEndian.putLong(target, end, column.base);
     target[end + Long.BYTES] = (byte) column.width;
-    target[end + Long.BYTES + 1] = (byte) (column.nulls == null ? 0 : 1);
+    target[end + Long.BYTES + 1] = (byte) column.format;
     return end + PackedRows.TRAILER_BYTES;
-  }
-
-  private static long[] toNumbers(Vector column) {
-    if (column instanceof LongVector longs) {
-      return longs.values();
-    }
-    long[] numbers = new long[column.size()];
-    if (column instanceof TextVector text) {
-      for (int row = 0; row < numbers.length; row++) {
-        numbers[row] = text.getLength(row);
-      }
-    } else {
-      double[] values = ((DoubleVector) column).values();
-      for (int row = 0; row < numbers.length; row++) {
-        numbers[row] = Double.doubleToRawLongBits(values[row]);
-      }
-    }
-    return numbers;
   }
 
   private int writeText(TextVector text, int from, int to, byte[] target, int offset) {
@@ -169,8 +147,13 @@ public final class RowPacker {
 
   private int writeNumbers(
       long[] numbers, int from, int to, long base, int width, byte[] target, int offset) {
-    for (int i = from; i < to; i++) {
-      LittleEndian.putLong(target, offset + (i - from) * width, numbers[rows[i]] - base);
+    // The rows of a sole cell are in their original order.
+    if (ends.size() == 1) {
+      CellKernels.writeNumbers(numbers, to, base, width, target, offset);
+    } else {
+      for (int i = from; i < to; i++) {
+        LittleEndian.putLong(target, offset + (i - from) * width, numbers[rows[i]] - base);
+      }
     }
     return offset + (to - from) * width;
   }

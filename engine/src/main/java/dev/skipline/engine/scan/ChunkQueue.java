@@ -34,25 +34,26 @@ final class ChunkQueue {
     // Chunks ascend by time and cluster key, so a descending top-N finds its bound at the end.
     boolean reversesChunks = output.isDescending();
     for (List<SegmentScan> scans : resultGroups) {
-      groups.add(new ResultGroup(scans, createBuilder(output, options.memory()), reversesChunks));
+      groups.add(new ResultGroup(scans, createBuilder(output, options), reversesChunks));
       remainingChunks += groups.getLast().getRemainingChunks();
     }
   }
 
-  private ResultBuilder createBuilder(ScanOutput output, MemoryBudget memory) {
+  private ResultBuilder createBuilder(ScanOutput output, ScanOptions options) {
+    MemoryBudget memory = options.memory();
     return switch (output) {
       case ScanOutput.Rows rows ->
           isPaged
               ? new RowResultBuilder(rows, memory, resultBytes, maxResultBytes)
               : new TopRowsBuilder(rows, memory);
       case ScanOutput.Groups _, ScanOutput.MergedGroups _ ->
-          new GroupResultBuilder(output, true, memory);
+          new GroupResultBuilder(output, true, options);
       case ScanOutput.LeadingGroups leading ->
           new LeadingGroupsBuilder(
-              leading.ranking(), new GroupResultBuilder(leading.groups(), false, memory));
+              leading.ranking(), new GroupResultBuilder(leading.groups(), false, options));
       case ScanOutput.GroupBounds bounds -> new BucketBoundsBuilder(bounds, memory);
       case ScanOutput.CandidateGroups candidates ->
-          new CandidateGroupsBuilder(candidates, createBuilder(candidates.groups(), memory));
+          new CandidateGroupsBuilder(candidates, createBuilder(candidates.groups(), options));
     };
   }
 
@@ -79,6 +80,14 @@ final class ChunkQueue {
       }
     }
     return null;
+  }
+
+  /** Completes the remaining chunks of the scan of {@code work}, none of which has a match. */
+  synchronized void skipScan(ResultGroup.Assignment work) {
+    // After a discard, a paged scan's completed chunks must not grow.
+    if (remainingChunks > 0) {
+      countTaken(work.group().skipScan(work.scanIndex()));
+    }
   }
 
   /** Prefers a group that no other worker works on, since sharing one costs a merge. */

@@ -36,15 +36,15 @@ public final class BitmapKernels {
   }
 
   /** Copies {@code wordCount} little-endian words. */
-  static void convertToWords(byte[] bytes, int wordCount, long[] words) {
+  static void convertToWords(byte[] bytes, int offset, int wordCount, long[] words) {
     int word = 0;
     for (; word <= wordCount - LONG_LANES; word += LONG_LANES) {
-      ByteVector.fromArray(BYTES, bytes, word * Long.BYTES)
+      ByteVector.fromArray(BYTES, bytes, offset + word * Long.BYTES)
           .reinterpretAsLongs()
           .intoArray(words, word);
     }
     for (; word < wordCount; word++) {
-      words[word] = LittleEndian.getLong(bytes, word * Long.BYTES);
+      words[word] = LittleEndian.getLong(bytes, offset + word * Long.BYTES);
     }
   }
 
@@ -69,6 +69,95 @@ public final class BitmapKernels {
       indexes[newCount++] = firstIndex + Long.numberOfTrailingZeros(rest);
     }
     return newCount;
+  }
+
+  /**
+   * Like {@link #appendSetBits}, for {@code wordCount} words that have few set bits each. Up to
+   * four elements after the new count may change.
+   */
+  public static int appendSparseBits(
+      long[] words, int firstWord, int wordCount, int firstIndex, int[] indexes, int count) {
+    int next = count;
+    for (int word = 0; word < wordCount; word++) {
+      long bits = words[firstWord + word];
+      int first = firstIndex + word * Long.SIZE;
+      int end = next + Long.bitCount(bits);
+      // Writing four indexes at a time, present or not, makes the branch predictable.
+      for (boolean isPending = end <= indexes.length - 4; isPending; isPending = bits != 0) {
+        indexes[next] = first + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+        indexes[next + 1] = first + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+        indexes[next + 2] = first + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+        indexes[next + 3] = first + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+        next += 4;
+      }
+      for (; bits != 0; bits &= bits - 1) {
+        indexes[next++] = first + Long.numberOfTrailingZeros(bits);
+      }
+      next = end;
+    }
+    return next;
+  }
+
+  /** Lists the {@code rowCount} rows that {@code bitmap} has in {@code pages}. */
+  public static void listRows(long[] bitmap, long pages, int rowCount, int[] rows) {
+    boolean isSparse = rowCount <= Long.bitCount(pages) * PAGE_WORDS * 4;
+    int count = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      if (isSparse) {
+        count = appendSparseBits(bitmap, firstWord, PAGE_WORDS, firstWord * Long.SIZE, rows, count);
+        continue;
+      }
+      for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
+        count = appendSetBits(bitmap[word], word * Long.SIZE, rows, count);
+      }
+    }
+  }
+
+  /** Returns the number of rows that {@code bitmap} has in {@code pages}. */
+  public static int countRows(long[] bitmap, long pages) {
+    int count = 0;
+    for (long rest = pages; rest != 0; rest &= rest + Long.lowestOneBit(rest)) {
+      int firstPage = Long.numberOfTrailingZeros(rest);
+      int endPage = firstPage + Long.numberOfTrailingZeros(~(rest >>> firstPage));
+      count += countBits(bitmap, firstPage * PAGE_WORDS, endPage * PAGE_WORDS);
+    }
+    return count;
+  }
+
+  /** Returns those {@code pages} in which {@code bitmap} has a row. */
+  public static long findOccupiedPages(long[] bitmap, long pages) {
+    long occupied = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      LongVector union = LongVector.fromArray(LONGS, bitmap, firstWord);
+      for (int word = LONG_LANES; word < PAGE_WORDS; word += LONG_LANES) {
+        union = union.or(LongVector.fromArray(LONGS, bitmap, firstWord + word));
+      }
+      occupied |= union.compare(VectorOperators.NE, 0).anyTrue() ? Long.lowestOneBit(rest) : 0;
+    }
+    return occupied;
+  }
+
+  /**
+   * Writes {@code addend} plus each of {@code count} unsigned bytes to {@code output[offset..]}. It
+   * reads and writes whole vectors, at least one.
+   */
+  static void widenBytes(byte[] bytes, int from, int count, int addend, int[] output, int offset) {
+    int i = 0;
+    do {
+      ((IntVector)
+              ByteVector.fromArray(Species.QUARTER_BYTES, bytes, from + i)
+                  .convertShape(VectorOperators.B2I, INTS, 0))
+          .and(0xFF)
+          .add(addend)
+          .intoArray(output, offset + i);
+      i += INT_LANES;
+    } while (i < count);
   }
 
   /** Lists the rows below {@code rowCount} that are not NULL, and returns their count. */
@@ -172,7 +261,80 @@ public final class BitmapKernels {
     }
   }
 
-  static int countPageRows(long[] bitmap, int page) {
+  /**
+   * Appends to {@code output[0..count)} the values of the rows that {@code subset} has in {@code
+   * page}, and returns the new count. One more vector of {@code output} may change.
+   *
+   * @param values from index {@code from} on, one for each row that {@code superset} has in the
+   *     page, and then a word of slack
+   */
+  public static int selectSubset(
+      int[] values, int from, long[] superset, long[] subset, int page, int[] output, int count) {
+    int next = count;
+    for (int word = page * PAGE_WORDS, start = from; word < (page + 1) * PAGE_WORDS; word++) {
+      long bits = Long.compress(subset[word], superset[word]);
+      int length = Long.bitCount(superset[word]);
+      if (HAS_COMPRESS) {
+        for (int bit = 0; bit < length; bit += INT_LANES) {
+          long laneBits = (bits >>> bit) & BitPacker.getMask(INT_LANES);
+          IntVector.fromArray(INTS, values, start + bit)
+              .compress(VectorMask.fromLong(INTS, laneBits))
+              .intoArray(output, next);
+          next += Long.bitCount(laneBits);
+        }
+      } else {
+        for (; bits != 0; bits &= bits - 1) {
+          output[next++] = values[start + Long.numberOfTrailingZeros(bits)];
+        }
+      }
+      start += length;
+    }
+    return next;
+  }
+
+  /** Adds bit {@code i} of {@code bitmap} to each of {@code values[0..count)}. */
+  public static void addBits(long[] bitmap, int count, int[] values) {
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector.fromArray(INTS, values, i)
+          .add(1, VectorMask.fromLong(INTS, bitmap[i >>> 6] >>> i))
+          .intoArray(values, i);
+    }
+    for (; i < count; i++) {
+      values[i] += (int) (bitmap[i >>> 6] >>> i) & 1;
+    }
+  }
+
+  /**
+   * Writes the bits of {@code wordCount} words at their {@code masks} to {@code output} from bit
+   * {@code position} on, and returns the next position. The bits of {@code output} from {@code
+   * position} to the end of its word must be 0, and so they are afterward.
+   */
+  public static int concatenateBits(
+      long[] words,
+      int firstWord,
+      long[] masks,
+      int firstMask,
+      int wordCount,
+      long[] output,
+      int position) {
+    int next = position;
+    long pending = output[next >>> 6];
+    for (int word = 0; word < wordCount; word++) {
+      long mask = masks[firstMask + word];
+      long bits = Long.compress(words[firstWord + word], mask);
+      int end = next + Long.bitCount(mask);
+      pending |= bits << next;
+      output[next >>> 6] = pending;
+      // The word under construction stays in a register, and no branch tests whether it is full.
+      pending = (pending & ((end >>> 6) - (next >>> 6) - 1L)) | ((bits >>> 1) >>> ~next);
+      next = end;
+    }
+    output[next >>> 6] = pending;
+    return next;
+  }
+
+  public static int countPageRows(long[] bitmap, int page) {
     return countBits(bitmap, page * PAGE_WORDS, (page + 1) * PAGE_WORDS);
   }
 
@@ -195,13 +357,13 @@ public final class BitmapKernels {
    * Keeps the selected rows of a page whose element of {@code values}, a page long and in the order
    * of those rows, is not zero. Returns whether a row remains.
    */
-  static boolean retainNonZero(long[] values, long[] bitmap, int page) {
+  static boolean retainNonZero(int[] values, long[] bitmap, int page) {
     long remaining = 0;
     for (int word = page * PAGE_WORDS, next = 0; word < (page + 1) * PAGE_WORDS; word++) {
       long nonZero = 0;
-      for (int bit = 0; bit < Long.SIZE; bit += LONG_LANES) {
+      for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
         nonZero |=
-            LongVector.fromArray(LONGS, values, next + bit).compare(VectorOperators.NE, 0).toLong()
+            IntVector.fromArray(INTS, values, next + bit).compare(VectorOperators.NE, 0).toLong()
                 << bit;
       }
       next += Long.bitCount(bitmap[word]);
@@ -248,22 +410,24 @@ public final class BitmapKernels {
     }
   }
 
-  static void compressValues(SelectedRange range, int[] values, int offset) {
+  /** Copies the selected values of {@code range}, which starts at {@code values[from]}. */
+  static void compressValues(
+      SelectedRange range, int[] values, int from, int[] output, int offset) {
     int next = offset;
     for (int word = 0, wordCount = range.getWordCount(); word < wordCount; word++) {
       long bits = range.words()[range.firstWord() + word];
-      int first = offset + word * Long.SIZE;
+      int first = from + word * Long.SIZE;
       if (HAS_COMPRESS) {
         for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
           long laneBits = (bits >>> bit) & BitPacker.getMask(INT_LANES);
           IntVector.fromArray(INTS, values, first + bit)
               .compress(VectorMask.fromLong(INTS, laneBits))
-              .intoArray(values, next);
+              .intoArray(output, next);
           next += Long.bitCount(laneBits);
         }
       } else {
         for (; bits != 0; bits &= bits - 1) {
-          values[next++] = values[first + Long.numberOfTrailingZeros(bits)];
+          output[next++] = values[first + Long.numberOfTrailingZeros(bits)];
         }
       }
     }

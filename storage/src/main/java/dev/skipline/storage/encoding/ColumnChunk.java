@@ -1,6 +1,7 @@
 package dev.skipline.storage.encoding;
 
 import dev.skipline.core.filter.Domain;
+import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +117,22 @@ public interface ColumnChunk {
 
   void readCodes(int[] rows, int count, int[] output);
 
-  int readCodes(long pages, long[] bitmap, int[] output);
+  /** Reads the result of {@code mapper} for the code of each row. */
+  int readCodes(long pages, long[] bitmap, CodeMapper mapper, int[] output);
+
+  /** Returns the range of a numeric chunk that has a value, if its offsets fit an int. */
+  default @Nullable KeyRange findKeyRange() {
+    return null;
+  }
+
+  /**
+   * Returns a mapper of the codes of {@code rowCount} rows to their offsets in {@link
+   * #findKeyRange}. A chunk with such a range supports {@code readCodes} even if its codes are not
+   * dense.
+   */
+  default CodeMapper createOffsetMapper(int rowCount) {
+    throw new UnsupportedOperationException("the chunk has no key range");
+  }
 
   /** Returns the values of {@code codes[0..count)}, which may be in any order. */
   Vector decodeCodes(int[] codes, int count);
@@ -134,10 +150,15 @@ public interface ColumnChunk {
   int findFrequentCode();
 
   /**
-   * Like {@link #retainMatches}, for the strings that contain {@code substring}, which is not
-   * empty. Other rows stay too, unless the encoding can rule them out without decoding them.
+   * Like {@link #retainMatches}, for the strings that contain {@code required}. Other rows stay
+   * too, unless the encoding can rule them out without decoding them.
    */
-  default long retainPossibleSuperstrings(byte[] substring, long pages, long[] bitmap) {
+  default long retainPossibleSuperstrings(RequiredBytes required, long pages, long[] bitmap) {
     return pages;
+  }
+
+  /** Returns the rows as packed words, or null if they have none or a small dictionary. */
+  default @Nullable PackedText findPackedText() {
+    return null;
   }
 }

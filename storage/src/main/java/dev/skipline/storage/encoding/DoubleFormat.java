@@ -2,6 +2,7 @@ package dev.skipline.storage.encoding;
 
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.storage.io.Corruption;
+import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 
@@ -25,9 +26,9 @@ public record DoubleFormat(boolean isFloat, int scale) {
   };
 
   /** Adding this rounds a magnitude below 2^51 to an integer held in the low bits of the sum. */
-  private static final double ROUNDING_BIAS = 0x1.8p52;
+  static final double ROUNDING_BIAS = 0x1.8p52;
 
-  private static final long ROUNDING_BIAS_BITS = Double.doubleToRawLongBits(ROUNDING_BIAS);
+  static final long ROUNDING_BIAS_BITS = Double.doubleToRawLongBits(ROUNDING_BIAS);
 
   public static DoubleFormat fromByte(int encoded) {
     Corruption.check(encoded >>> 1 <= BITS, "unknown double format");
@@ -64,6 +65,10 @@ public record DoubleFormat(boolean isFloat, int scale) {
     return new DoubleFormat(isFloat, BITS);
   }
 
+  boolean isDecimal() {
+    return scale != BITS;
+  }
+
   public double decodeKey(long key) {
     if (scale == BITS) {
       return isFloat ? Float.intBitsToFloat(flipNegative((int) key)) : SortKeys.toDouble(key);
@@ -83,29 +88,57 @@ public record DoubleFormat(boolean isFloat, int scale) {
     }
   }
 
-  /**
-   * Decodes whole vectors of keys and returns their number. A quotient is 0 or in the range of
-   * normal floats, so rounding its bits to the nearest even multiple of 2^29 rounds it to a float.
-   */
+  double getDivisor() {
+    return POWERS_OF_TEN[scale];
+  }
+
+  /** Returns the low significand bits that are 0 in every value. */
+  long getDroppedBits() {
+    return isFloat ? (1L << FLOAT_SHIFT) - 1 : 0;
+  }
+
+  /** Decodes whole vectors of keys and returns their number. */
   private int decodeDecimals(long[] keys, int count, double[] output) {
-    long droppedBits = isFloat ? (1L << FLOAT_SHIFT) - 1 : 0;
-    double divisor = POWERS_OF_TEN[scale];
+    long droppedBits = getDroppedBits();
+    double divisor = getDivisor();
     int i = 0;
     for (; i <= count - Species.LONG_LANES; i += Species.LONG_LANES) {
-      LongVector bits =
+      DoubleVector dividends =
           LongVector.fromArray(Species.LONGS, keys, i)
               .add(ROUNDING_BIAS_BITS)
               .reinterpretAsDoubles()
-              .sub(ROUNDING_BIAS)
-              .div(divisor)
-              .reinterpretAsLongs();
-      bits.add(droppedBits >>> 1)
-          .add(bits.lanewise(VectorOperators.LSHR, FLOAT_SHIFT).and(droppedBits & 1))
-          .and(~droppedBits)
-          .reinterpretAsDoubles()
-          .intoArray(output, i);
+              .sub(ROUNDING_BIAS);
+      roundQuotients(divideKeys(dividends, divisor), droppedBits).intoArray(output, i);
     }
     return i;
+  }
+
+  /**
+   * A product with the reciprocal, corrected by its exact remainder, is within 2^-50 units in the
+   * last place of the quotient. The quotient is at least 2^-34 units from a rounding boundary,
+   * because the divisor's odd factor is below 2^33. So both round alike.
+   */
+  static DoubleVector divideKeys(DoubleVector keys, double divisor) {
+    if (!Species.HAS_FMA) {
+      return keys.div(divisor);
+    }
+    DoubleVector reciprocals = DoubleVector.broadcast(Species.DOUBLES, 1 / divisor);
+    DoubleVector estimates = keys.mul(reciprocals);
+    return estimates
+        .fma(DoubleVector.broadcast(Species.DOUBLES, -divisor), keys)
+        .fma(reciprocals, estimates);
+  }
+
+  /**
+   * A quotient is 0 or in the range of normal floats, so rounding its bits to the nearest even
+   * multiple of 2^29 rounds it to a float.
+   */
+  static DoubleVector roundQuotients(DoubleVector quotients, long droppedBits) {
+    LongVector bits = quotients.reinterpretAsLongs();
+    return bits.add(droppedBits >>> 1)
+        .add(bits.lanewise(VectorOperators.LSHR, FLOAT_SHIFT).and(droppedBits & 1))
+        .and(~droppedBits)
+        .reinterpretAsDoubles();
   }
 
   private boolean fitsSample(double[] values, int count) {

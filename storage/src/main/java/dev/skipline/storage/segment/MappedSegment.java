@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A segment in a {@link ChecksummedFile} whose root is the directory.
@@ -35,6 +37,10 @@ final class MappedSegment extends FileSegment {
   private final int filterOffsetsStart;
   private final int descriptorOffsetsStart;
   private final int descriptorsStart;
+
+  /** By column ID. */
+  private final Map<Integer, MembershipFilter.Directory> filterDirectories =
+      new ConcurrentHashMap<>();
 
   /** Only cold reads need these, and they take kilobytes. */
   private volatile SoftReference<List<ColumnExtents>> cachedExtents = new SoftReference<>(null);
@@ -82,11 +88,16 @@ final class MappedSegment extends FileSegment {
 
   @Override
   public Synopses getMembershipFilter(int chunk, int columnId) {
-    int column = findColumn(columnId);
-    int offset = column < 0 ? 0 : file.getInt(filterOffsetsStart + column * Integer.BYTES);
-    return offset == 0
+    MembershipFilter.Directory directory = filterDirectories.get(columnId);
+    if (directory == null) {
+      int column = findColumn(columnId);
+      int offset = column < 0 ? 0 : file.getInt(filterOffsetsStart + column * Integer.BYTES);
+      directory = MembershipFilter.Directory.read(file, offset, getChunkCount());
+      filterDirectories.put(columnId, directory);
+    }
+    return directory.isEmpty()
         ? Synopses.UNKNOWN
-        : new MembershipFilter(file, offset, chunk, chunkRowCounts[chunk]);
+        : new MembershipFilter(file, directory, chunk, chunkRowCounts[chunk]);
   }
 
   @Override
