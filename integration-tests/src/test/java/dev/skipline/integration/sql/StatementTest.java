@@ -82,7 +82,7 @@ class StatementTest extends SqlTestBase {
         "DELETE FROM r",
         "CREATE VIEW v AS TABLE r WITH CHECK OPTION",
         "CREATE TEMP TABLE u (n int) ON COMMIT DROP",
-        "CREATE TABLE u AS SELECT avg(n) FROM r",
+        "CREATE TABLE u AS SELECT array_agg(n) FROM r",
         "ALTER TABLE r ADD m int NOT NULL",
         "CREATE TABLE u (n int PRIMARY KEY)",
         "CREATE TABLE u (n int DEFAULT 1)",
