@@ -21,20 +21,23 @@ import java.util.Map;
 public record PartitionValue(Column column, String text) {
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
 
+  /** Returns the directories of {@code path} that have the form {@code name=value}. */
+  public static List<String> listDirectories(String path) {
+    return Splitter.on('/').splitToStream(path).filter(name -> name.indexOf('=') > 0).toList();
+  }
+
   /** Returns the values in {@code path} of {@code columns}. The innermost directory wins. */
   static List<PartitionValue> parsePath(String path, List<Column> columns) {
     Map<Column, PartitionValue> values = new HashMap<>();
-    for (String directory : Splitter.on('/').split(path)) {
+    for (String directory : listDirectories(path)) {
       int separatorIndex = directory.indexOf('=');
-      if (separatorIndex > 0) {
-        String name = decodeEscapes(directory.substring(0, separatorIndex));
-        String text = decodeEscapes(directory.substring(separatorIndex + 1));
-        columns.stream()
-            .filter(column ->
-                FieldLayout.normalizeName(column.name()).equals(FieldLayout.normalizeName(name)))
-            .max(Comparator.comparing(column -> column.name().equals(name)))
-            .ifPresent(column -> values.put(column, new PartitionValue(column, text)));
-      }
+      String name = decodeEscapes(directory.substring(0, separatorIndex));
+      String text = decodeEscapes(directory.substring(separatorIndex + 1));
+      columns.stream()
+          .filter(column ->
+              FieldLayout.normalizeName(column.name()).equals(FieldLayout.normalizeName(name)))
+          .max(Comparator.comparing(column -> column.name().equals(name)))
+          .ifPresent(column -> values.put(column, new PartitionValue(column, text)));
     }
     return columns.stream().filter(values::containsKey).map(values::get).toList();
   }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * and partition values, which are its <i>key</i>, and the first 8 of the digest that covers its
  * options too.
  *
- * @param entries the concatenated entries of the load's files that have rows
+ * @param entries the concatenated entries of the load's files that have rows, and then one more for
+ *     each in a partition directory, whose key covers the directories instead of the values
  * @param supersededEntries those of the other loads that have had its ID
  */
 public record LoadedFiles(String entries, String supersededEntries) {

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -123,6 +124,7 @@ final class LoadAttempt {
         Statement statement = connection.createStatement()) {
       var _ = end.thenRun(() -> abortConnection(connection));
       PGConnection postgres = connection.unwrap(PGConnection.class);
+      String table = quoteTable(connection, request.table());
       statement.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
 
       statement.execute("SET skipline.load_id = " + quoteLiteral(postgres, request.loadId()));
@@ -144,7 +146,7 @@ final class LoadAttempt {
       for (int index = streamIndex; index < fileCount; ) {
         int nextIndex = nextFileIndex.getAndIncrement();
         options.put("deferred", String.valueOf(nextIndex < fileCount));
-        rowCount.addAndGet(copyFile(postgres, request.files().get(index), options));
+        rowCount.addAndGet(copyFile(postgres, table, request.files().get(index), options));
         index = nextIndex;
       }
       for (SQLWarning notice = connection.getWarnings();
@@ -154,11 +156,7 @@ final class LoadAttempt {
       }
       if (request.shardCount() > 1 && streamIndex == 0) {
         // If this command dies while it waits, its files cannot join a later run of the load.
-        postgres
-            .getCopyAPI()
-            .copyIn(
-                "COPY " + quoteTable(postgres, request.table()) + " FROM STDIN WITH (AWAIT_SHARDS)")
-            .endCopy();
+        postgres.getCopyAPI().copyIn("COPY " + table + " FROM STDIN WITH (AWAIT_SHARDS)").endCopy();
       }
       hasSentCommit = true;
       statement.execute("COMMIT");
@@ -179,7 +177,10 @@ final class LoadAttempt {
   }
 
   private long copyFile(
-      PGConnection connection, LoadRequest.InputFile file, Map<String, String> streamOptions)
+      PGConnection connection,
+      String table,
+      LoadRequest.InputFile file,
+      Map<String, String> streamOptions)
       throws IOException, SQLException {
     String name = file.name();
     try (SeekableByteChannel channel = file.opener().openFile()) {
@@ -197,9 +198,7 @@ final class LoadAttempt {
         footer = ParquetSplitter.readFooter(channel, name);
         options.put("footer_length", String.valueOf(footer.length));
       }
-      StringJoiner sql =
-          new StringJoiner(
-              ", ", "COPY " + quoteTable(connection, request.table()) + " FROM STDIN WITH (", ")");
+      StringJoiner sql = new StringJoiner(", ", "COPY " + table + " FROM STDIN WITH (", ")");
       for (Map.Entry<String, String> option : options.entrySet()) {
         sql.add(option.getKey() + " " + quoteLiteral(connection, option.getValue()));
       }
@@ -236,12 +235,25 @@ final class LoadAttempt {
         .collect(Collectors.joining(",", "{", "}"));
   }
 
-  /** Keeps a name that is valid SQL, so that letter case and quotes work as in a statement. */
-  static String quoteTable(PGConnection connection, String table) throws SQLException {
+  /**
+   * Keeps a name that is valid SQL, so that letter case and quotes work as in a statement. A
+   * qualified one is quoted whole if a table in the schema public has that name.
+   */
+  static String quoteTable(Connection connection, String table) throws SQLException {
     String identifier = "(?:[A-Za-z_]\\w*|(?:\"[^\"]+\")+)";
-    return table.matches("(?:%1$s\\.){0,2}%1$s".formatted(identifier))
-        ? table
-        : connection.escapeIdentifier(table);
+    if (table.matches("(?:public\\.)?" + identifier)) {
+      return table;
+    }
+    String quoted = connection.unwrap(PGConnection.class).escapeIdentifier(table);
+    if (!table.matches("(?:%1$s\\.){1,2}%1$s".formatted(identifier))) {
+      return quoted;
+    }
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            "SELECT 1 FROM pg_tables WHERE schemaname = 'public' AND tablename::text = ?")) {
+      statement.setString(1, table);
+      return statement.executeQuery().next() ? "public." + quoted : table;
+    }
   }
 
   private static String quoteLiteral(PGConnection connection, String text) throws SQLException {

@@ -5,7 +5,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import org.postgresql.PGConnection;
 
 /** The queries that precede and follow a load with {@code --replace-range}. */
 final class OverwriteClient {
@@ -34,7 +33,7 @@ final class OverwriteClient {
     try (Connection connection = client.connectToBroker(0);
         PreparedStatement statement = connection.prepareStatement(ROW_COUNT_QUERY)) {
       statement.setString(1, loadId);
-      statement.setString(2, LoadAttempt.quoteTable(connection.unwrap(PGConnection.class), table));
+      statement.setString(2, LoadAttempt.quoteTable(connection, table));
       ResultSet counts = statement.executeQuery();
       if (counts.next()) {
         return "Overwrote the range: removed %s rows and added %s"

@@ -253,7 +253,7 @@ final class DistributedLoad implements CopyLoad {
                       topology.sortsLocally() ? coordinator.address.host() : null,
                       report,
                       context));
-              inputs.addInput(content, inputOptions.fileName(), report, isUnique, isRecorded);
+              inputs.addInput(content, inputOptions, report, isUnique, isRecorded);
             } catch (IOException failure) {
               throw SqlException.from(failure);
             }

@@ -108,7 +108,11 @@ final class DuplicateCheck {
       return load.withDuplicateCheck(createUniqueFile(load), null, null);
     }
     List<String> entries =
-        files.stream().map(FileDigest::entry).filter(Objects::nonNull).distinct().toList();
+        Stream.concat(
+                files.stream().map(FileDigest::entry), files.stream().map(FileDigest::pathEntry))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     return load.withDuplicateCheck(
         null,
         entries.isEmpty() ? null : LoadedFiles.of(entries),
@@ -271,8 +275,8 @@ final class DuplicateCheck {
           "which read it with other options; use --replace with its ID, or"
               + " --allow-identical-files to add the rows again";
       case NEW_PARTITION_COLUMN ->
-          "which is older than a partition column in its path; use --replace with its ID to fill"
-              + " that column, or --allow-identical-files to add the rows again";
+          "which was read before a partition column in its path was added, renamed or dropped; use"
+              + " --replace with its ID to read it again, or --allow-identical-files to add the rows again";
       case REMOVED ->
           "which was removed or replaced; restore that load, or use %s to add the rows again"
               .formatted(

@@ -24,8 +24,8 @@ final class FileMatcher {
    * Says that {@code load} was read from {@code file}.
    *
    * @param isSuperseded whether that was an earlier load with the ID of {@code load}
-   * @param lacksPartitionColumn whether the path of {@code file} fills a column that is newer than
-   *     {@code load}
+   * @param lacksPartitionColumn whether the path of {@code file} may fill other columns than it did
+   *     for {@code load}
    */
   record Match(
       FileDigest file,
@@ -42,6 +42,7 @@ final class FileMatcher {
   private final Map<String, FileDigest> filesByKey = new HashMap<>();
   private final Multimap<String, FileDigest> filesByEarlierKey = ArrayListMultimap.create();
 
+  private final Multimap<String, FileDigest> filesByPathKey = ArrayListMultimap.create();
   private final Map<String, FileDigest> filesByName = new HashMap<>();
 
   /** The files whose digest with options is known. */
@@ -59,6 +60,9 @@ final class FileMatcher {
     for (FileDigest file : files) {
       file.listKeys().forEach(key -> filesByKey.put(key, file));
       file.columnIdsByEarlierKey().keySet().forEach(key -> filesByEarlierKey.put(key, file));
+      if (file.pathEntry() != null) {
+        filesByPathKey.put(LoadedFiles.getKey(file.pathEntry()), file);
+      }
       filesByName.put(file.name(), file);
     }
     summableFiles =
@@ -107,6 +111,10 @@ final class FileMatcher {
       if (file != null) {
         matches.add(new Match(file, load, entry.equals(file.entry()), isSuperseded));
       }
+      // If the columns are unchanged, the file has a closer match too.
+      filesByPathKey
+          .get(key)
+          .forEach(samePath -> matches.add(new Match(samePath, load, false, isSuperseded, true)));
       for (FileDigest widened : filesByEarlierKey.get(key)) {
         if (widened.columnIdsByEarlierKey().getOrDefault(key, 0) > load.lastColumnId()) {
           matches.add(new Match(widened, load, false, isSuperseded, true));

@@ -3,6 +3,7 @@ package dev.skipline.ingest.coordinator;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.formats.InputOptions;
 import dev.skipline.formats.InputReport;
 import dev.skipline.formats.PartitionValue;
 import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
@@ -37,7 +38,7 @@ final class LoadInputs {
    */
   void addInput(
       DigestingStream content,
-      String fileName,
+      InputOptions options,
       InputReport report,
       boolean isUnique,
       boolean isRecorded)
@@ -54,15 +55,19 @@ final class LoadInputs {
       columnIdsByEarlierKey.put(
           LoadedFiles.getKey(content.computeEntry(formatPartition(values, columnId))), columnId);
     }
+    List<String> directories = PartitionValue.listDirectories(options.partitionPath());
     FileDigest file =
         new FileDigest(
-            fileName,
+            options.fileName(),
             result.raw(),
             !isUnique,
             result.interpreted().variants().getFirst(),
             content.computeEntry(partition),
             columnIdsByEarlierKey,
-            null);
+            null,
+            directories.isEmpty()
+                ? null
+                : content.computeEntry(List.of("/" + String.join("/", directories))));
     pendingInputs.add(new PendingInput(report, isUnique || isRecorded ? file : null));
   }
 

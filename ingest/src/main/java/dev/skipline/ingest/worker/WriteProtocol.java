@@ -274,6 +274,8 @@ public final class WriteProtocol {
    * @param columnIdsByEarlierKey for each column that its path fills, the key that it would have
    *     had before the table gained that column
    * @param extent null until its rows are decoded, or if a node of an earlier release sent it
+   * @param pathEntry a second entry, which covers its partition directories as they are written, so
+   *     that no change of columns affects it; null if it has none
    */
   public record FileDigest(
       String name,
@@ -282,14 +284,22 @@ public final class WriteProtocol {
       @Tag(Tag.FIRST_HINT) @Nullable String interpretedDigest,
       @Nullable String entry,
       Map<String, Integer> columnIdsByEarlierKey,
-      @Nullable RowExtent extent) {
+      @Nullable RowExtent extent,
+      @Nullable String pathEntry) {
     public FileDigest {
       columnIdsByEarlierKey = Objects.requireNonNullElse(columnIdsByEarlierKey, Map.of());
     }
 
     public FileDigest withExtent(RowExtent newExtent) {
       return new FileDigest(
-          name, digest, isRepeatable, interpretedDigest, entry, columnIdsByEarlierKey, newExtent);
+          name,
+          digest,
+          isRepeatable,
+          interpretedDigest,
+          entry,
+          columnIdsByEarlierKey,
+          newExtent,
+          pathEntry);
     }
 
     /** Returns the keys of its bytes as they were sent and, if that differs, decompressed. */

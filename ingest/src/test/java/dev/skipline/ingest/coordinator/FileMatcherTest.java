@@ -75,6 +75,13 @@ class FileMatcherTest {
   private static FileDigest createFile(String name, int contentId) {
     String digest = DigestingStream.hashStrings(List.of("content " + contentId));
     return new FileDigest(
-        name, digest, false, DigestingStream.hashStrings(List.of(digest)), null, Map.of(), null);
+        name,
+        digest,
+        false,
+        DigestingStream.hashStrings(List.of(digest)),
+        null,
+        Map.of(),
+        null,
+        null);
   }
 }

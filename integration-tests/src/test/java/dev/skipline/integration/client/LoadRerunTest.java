@@ -109,6 +109,12 @@ class LoadRerunTest {
     runLoad("rerun_widened", writeIds("zone=8/site=1/1.csv", 1)).assertSuccess();
     assertThat(cluster.queryRows("SELECT zone FROM rerun_widened ORDER BY 1"))
         .containsExactly("7", "8");
+
+    for (String action : List.of("RENAME zone TO region", "DROP site", "ADD site int")) {
+      cluster.executeSql("ALTER TABLE rerun_widened " + action);
+      assertRefused(runLoad("rerun_widened", file), "partition column");
+    }
+    assertThat(listIds("rerun_widened")).containsExactly("1", "1");
   }
 
   @Test

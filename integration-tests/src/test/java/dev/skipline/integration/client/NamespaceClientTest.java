@@ -145,6 +145,31 @@ class NamespaceClientTest {
   }
 
   @Test
+  void loadCommandTakesTheUnquotedNameOfATableWithADot(@TempDir Path directory) throws Exception {
+    executeSql("CREATE TABLE \"Raw.calls\" (tower int)");
+    Path file = Files.writeString(directory.resolve("calls.csv"), "tower\n3\n");
+
+    CommandResult.runSkipline(
+            "load", "--url", cluster.getUrl(), "--table", "Raw.calls", file.toString())
+        .assertSuccess();
+
+    List<String> rows = queryRows("TABLE \"Raw.calls\"");
+    executeSql("DROP TABLE \"Raw.calls\"");
+    assertThat(rows).containsExactly("3");
+  }
+
+  @Test
+  void viewRefusesARegclassLiteralThatCouldChangeItsMeaning() throws Exception {
+    String definition = "CREATE VIEW raw.names AS SELECT relname FROM pg_class WHERE ";
+    for (String condition : List.of("oid = 'raw.calls'::regclass", "oid::regclass = 'raw.calls'")) {
+      assertThatThrownBy(() -> executeSql(definition + condition))
+          .hasMessageContaining("use to_regclass");
+    }
+    executeSql(definition + "oid IN (to_regclass('raw.calls'), 'pg_class'::regclass)");
+    assertThat(queryRows("TABLE raw.names ORDER BY 1")).containsExactly("calls", "pg_class");
+  }
+
+  @Test
   void runningLoadCommitsAcrossChanges() throws Exception {
     connection.setAutoCommit(false);
     copyCsv(connection, "raw.calls", "2026-01-01,1,9,c\n");

@@ -55,10 +55,14 @@ SELECT column_name::text, data_type::text, character_maximum_length::int FROM in
 -- Literals keep the time zone of the definition, and functions use that of the session.
 SET TIME ZONE 'Asia/Tokyo'
 CREATE VIEW early AS SELECT id, at::date FROM orders WHERE at < '2026-01-02'
+CREATE VIEW bounds AS SELECT at FROM orders UNION SELECT '2026-03-01'
+CREATE VIEW holidays AS SELECT ARRAY['2026-01-01', NULL]::timestamptz[] AS days
 SET TIME ZONE 'Pacific/Honolulu'
 TABLE early
+TABLE bounds
+TABLE holidays
 SET TIME ZONE 'Asia/Tokyo'
-DROP VIEW early
+DROP VIEW early, bounds, holidays
 -- Replacement.
 CREATE VIEW rates AS SELECT 1.5 AS rate
 CREATE VIEW doubled AS SELECT rate * 2 AS rate FROM rates

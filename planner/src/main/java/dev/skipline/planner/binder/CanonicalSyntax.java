@@ -27,6 +27,7 @@ final class CanonicalSyntax {
   private final IdentityHashMap<Object, Integer> idsBySyntax = new IdentityHashMap<>(2);
   private final Map<Object, Integer> idsByForm = new HashMap<>();
   private @Nullable CanonicalSyntax castlessView;
+  private boolean hasZonedLiteral;
 
   CanonicalSyntax(ExpressionFactory factory) {
     this.factory = factory;
@@ -54,14 +55,15 @@ final class CanonicalSyntax {
   void addCoercion(Expression literal, DataType type) {
     if (literal instanceof Constant(String _, _)) {
       literalTypes.putIfAbsent(literal, type);
+      // An operand of a set operation is coerced twice, first to text.
+      hasZonedLiteral |=
+          Objects.requireNonNullElse(type.elementType(), type).equals(DataType.TIMESTAMPTZ);
     }
   }
 
   /** Whether a literal became a timestamptz, so that its value may depend on the time zone. */
   boolean hasZonedLiteral() {
-    return literalTypes.values().stream()
-        .anyMatch(type ->
-            Objects.requireNonNullElse(type.elementType(), type).equals(DataType.TIMESTAMPTZ));
+    return hasZonedLiteral;
   }
 
   /** Records that {@code syntax} denotes {@code meaning}, which must be equal in all passes. */

@@ -12,6 +12,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.BrokerFunction;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.WindowCall;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.sql.Node;
@@ -282,6 +283,15 @@ final class ExpressionBinder {
   }
 
   private Expression bindCastOperand(Node.Cast cast) {
+    if (DataType.TIMESTAMPTZ.equals(cast.target().type().elementType())
+        && cast.operand() instanceof Node.Operation(String name, List<Node> items)
+        && name.equals("array")) {
+      // As in PostgreSQL, the items are cast, so a literal is read in the time zone of its view.
+      return context.createCall(
+          name,
+          PlanExpressions.mapExpressions(
+              bindAll(items), item -> context.createCast(item, DataType.TIMESTAMPTZ)));
+    }
     Expression operand = bindExpression(cast.operand());
     StringType target = findStringType(cast, cast.target().type());
     if (cast.target().fractionDigits() == TypeName.ALL_FRACTION_DIGITS

@@ -1,6 +1,8 @@
 package dev.skipline.planner.binder;
 
 import com.google.common.collect.ImmutableBiMap;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,10 @@ final class ObjectIdentifiers {
   /** These are defined for OIDs alone, so the result has no alias type. */
   private static final Set<String> OID_FUNCTIONS = Set.of("nullif", "min", "max");
 
+  /** No other schema or relation has the prefix pg_. */
+  private static final Pattern SYSTEM_RELATION_NAME =
+      Pattern.compile("(?i)(?:pg_|(?:pg_catalog|information_schema|system)\\.)\\w+");
+
   private final BindContext context;
 
   ObjectIdentifiers(BindContext context) {
@@ -62,6 +69,9 @@ final class ObjectIdentifiers {
     if (isArray) {
       return context.createCast(operand, DataType.ofArray(type));
     }
+    if (context.view != null && typeName.equals("regclass")) {
+      checkStableName(operand);
+    }
     Expression oid =
         operand.type().kind().isInteger()
             ? operand
@@ -70,6 +80,18 @@ final class ObjectIdentifiers {
     // Unlike a cast, a broker function keeps the type out of materialized views.
     return BrokerCalls.bindCall(
         typeName, BrokerFunction.of(type, IDENTITY, DataType.BIGINT), List.of(oid), context);
+  }
+
+  /** A view would look a literal up anew in each query, where PostgreSQL stores its OID. */
+  private static void checkStableName(Expression operand) {
+    if (operand instanceof Constant(String name, DataType type)
+        && type.equals(DataType.UNKNOWN)
+        && !SYSTEM_RELATION_NAME.matcher(name).matches()) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the regclass literal \"%s\" in a view is not supported; use to_regclass, which resolves the name in each query",
+          name);
+    }
   }
 
   /** Gives the {@code result} of the function {@code name} its alias type, if it has one. */
