@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.ChunkRows;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Selected rows of a chunk, usually few enough for their decoded columns to stay in the cache. */
@@ -13,7 +14,10 @@ final class RowBlock {
   static final int MAX_ROWS = 4 * PAGE_ROWS;
 
   /** Fewer rows are read by row number, which needs no page of slack in the output. */
-  static final int MIN_BITMAP_ROWS = 64;
+  private static final int MIN_BITMAP_ROWS = 64;
+
+  /** With fewer rows per page, all columns share one list of rows and look them up. */
+  private static final int MIN_BITMAP_PAGE_ROWS = PAGE_ROWS / 32;
 
   private final long @Nullable [] bitmap;
   private final long pages;
@@ -47,7 +51,12 @@ final class RowBlock {
 
   /** Returns the row bitmap, or null if the block should be read through {@link #listRows}. */
   long @Nullable [] findBitmap() {
-    return count < MIN_BITMAP_ROWS ? null : bitmap;
+    return isSparse(count, pages) ? null : bitmap;
+  }
+
+  /** Whether {@code rowCount} rows in {@code pages} are read faster by row number. */
+  static boolean isSparse(int rowCount, long pages) {
+    return rowCount < Math.max(MIN_BITMAP_ROWS, Long.bitCount(pages) * MIN_BITMAP_PAGE_ROWS);
   }
 
   /** Whether the block has all rows that its selection has in {@link #getPages}. */
@@ -102,15 +111,31 @@ final class RowBlock {
     return rows;
   }
 
+  /** Writes one bit for each row of this block, set if {@code selection} has the row. */
+  void extractBits(RowSelection selection, long[] output) {
+    Arrays.fill(output, 0, count / Long.SIZE + 1, 0);
+    if (bitmap == null) {
+      int[] listed = listRows();
+      for (int i = 0; i < count; i++) {
+        output[i / Long.SIZE] |= selection.containsRow(listed[i]) ? 1L << i : 0;
+      }
+      return;
+    }
+    int position = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int page = Long.numberOfTrailingZeros(rest);
+      int word = page * PAGE_WORDS;
+      position =
+          (selection.getPages() >>> page & 1) == 0
+              ? position + BitmapKernels.countPageRows(bitmap, page)
+              : BitmapKernels.concatenateBits(
+                  selection.getBitmap(), word, bitmap, word, PAGE_WORDS, output, position);
+    }
+  }
+
   private int[] listBits(long[] words) {
     int[] listed = new int[count];
-    int index = 0;
-    for (long rest = pages; rest != 0; rest &= rest - 1) {
-      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
-      for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
-        index = BitmapKernels.appendSetBits(words[word], word * Long.SIZE, listed, index);
-      }
-    }
+    BitmapKernels.listRows(words, pages, count, listed);
     return listed;
   }
 }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multisets;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.exchange.TestMerges;
@@ -28,6 +30,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +75,21 @@ abstract class ScanFixture {
     SegmentWriter.writeSegment(path, columns, batches);
     segments.put(id, Segment.open(path));
     chunks.addAll(batches);
+  }
+
+  void clearSegments() {
+    segments.values().forEach(Segment::close);
+    segments.clear();
+    chunks.clear();
+  }
+
+  static Batch filterRows(Batch all, Expression predicate) {
+    Vector matches = ExpressionEvaluator.evaluate(predicate, all::getColumn, all.rowCount());
+    int[] rows =
+        IntStream.range(0, all.rowCount())
+            .filter(row -> Objects.equals(matches.getValue(row), 1L))
+            .toArray();
+    return all.selectRows(rows, rows.length);
   }
 
   List<SegmentScan> listScans(Expression predicate) {

@@ -117,7 +117,22 @@ public interface ColumnChunk {
 
   void readCodes(int[] rows, int count, int[] output);
 
-  int readCodes(long pages, long[] bitmap, int[] output);
+  /** Reads the result of {@code mapper} for the code of each row. */
+  int readCodes(long pages, long[] bitmap, CodeMapper mapper, int[] output);
+
+  /** Returns the range of a numeric chunk that has a value, if its offsets fit an int. */
+  default @Nullable KeyRange findKeyRange() {
+    return null;
+  }
+
+  /**
+   * Returns a mapper of the codes of {@code rowCount} rows to their offsets in {@link
+   * #findKeyRange}. A chunk with such a range supports {@code readCodes} even if its codes are not
+   * dense.
+   */
+  default CodeMapper createOffsetMapper(int rowCount) {
+    throw new UnsupportedOperationException("the chunk has no key range");
+  }
 
   /** Returns the values of {@code codes[0..count)}, which may be in any order. */
   Vector decodeCodes(int[] codes, int count);

@@ -6,6 +6,7 @@ import dev.skipline.core.filter.Domain;
 import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,8 +98,25 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
   }
 
   @Override
-  public int readCodes(long pages, long[] bitmap, int[] output) {
-    return runDecoder(() -> chunk.readCodes(pages, bitmap, output));
+  public int readCodes(long pages, long[] bitmap, CodeMapper mapper, int[] output) {
+    return runDecoder(() -> chunk.readCodes(pages, bitmap, mapper, output));
+  }
+
+  @Override
+  public @Nullable KeyRange findKeyRange() {
+    return runDecoder(() -> Optional.ofNullable(chunk.findKeyRange())).orElse(null);
+  }
+
+  @Override
+  public CodeMapper createOffsetMapper(int rowCount) {
+    CodeMapper mapper = runDecoder(() -> chunk.createOffsetMapper(rowCount));
+    return mapper.equals(CodeMapper.IDENTITY)
+        ? mapper
+        : (codes, count) ->
+            runDecoder(() -> {
+              mapper.mapCodes(codes, count);
+              return codes;
+            });
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ByteSink;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.LittleEndian;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -16,25 +15,22 @@ import java.util.Arrays;
 final class PositionSet {
   private static final int GROUP_LENGTH = 256;
 
-  private final ChecksummedFile file;
+  /** Ranks of whole words are faster than a search if one index in this many is looked up. */
+  private static final int MAX_INDEXED_SPARSITY = 512;
+
+  private final VerifiedRange data;
   private final int memberCount;
-  private final int ranksOffset;
   private final int membersOffset;
   private final boolean isBitmap;
   private final int length;
 
-  /** The bitmap of a list's {@link #convertedPages}; a scan visits a sparse column repeatedly. */
-  private long[] convertedWords = LongArrays.EMPTY_ARRAY;
-
-  private long convertedPages;
-
   PositionSet(ChecksummedFile file, ByteCursor descriptor, int length) {
-    this.file = file;
     this.length = length;
     memberCount = descriptor.readVarInt(length - 1);
-    ranksOffset = descriptor.readOffset();
-    membersOffset = ranksOffset + countRanks(length) * Short.BYTES;
+    membersOffset = countRanks(length) * Short.BYTES;
     isBitmap = usesBitmap(memberCount, length);
+    int memberBytes = isBitmap ? Math.ceilDiv(length, Long.SIZE) * Long.BYTES : memberCount;
+    data = new VerifiedRange(file, descriptor.readOffset(), membersOffset + memberBytes);
   }
 
   /** Writes the ascending {@code positions[0..count)}, which are less than {@code length}. */
@@ -95,21 +91,21 @@ final class PositionSet {
 
   /** Returns the number of members below {@code index}, complemented if it is not a member. */
   int findIndex(int index) {
-    int ranks = file.getInt(ranksOffset + index / GROUP_LENGTH * Short.BYTES);
+    int ranks = (int) data.getLong(index / GROUP_LENGTH * Short.BYTES);
     int rank = ranks & 0xFFFF;
     if (isBitmap) {
       int lastWord = index / Long.SIZE;
       for (int word = (index & -GROUP_LENGTH) / Long.SIZE; word < lastWord; word++) {
-        rank += Long.bitCount(file.getLong(membersOffset + word * Long.BYTES));
+        rank += Long.bitCount(data.getLong(membersOffset + word * Long.BYTES));
       }
-      long bits = file.getLong(membersOffset + lastWord * Long.BYTES);
+      long bits = data.getLong(membersOffset + lastWord * Long.BYTES);
       rank += Long.bitCount(bits & ~(-1L << index));
       return ((bits >>> index) & 1) != 0 ? rank : ~rank;
     }
     int end = ranks >>> Short.SIZE;
     while (rank < end) {
       int middle = (rank + end) >>> 1;
-      int difference = (file.getInt(membersOffset + middle) & 0xFF) - index % GROUP_LENGTH;
+      int difference = ((int) data.getLong(membersOffset + middle) & 0xFF) - index % GROUP_LENGTH;
       if (difference == 0) {
         return middle;
       } else if (difference < 0) {
@@ -121,10 +117,60 @@ final class PositionSet {
     return ~rank;
   }
 
+  /**
+   * Writes {@link #findIndex} of each of {@code indexes[from..to)}, which do not descend, to {@code
+   * buffers.positions}.
+   */
+  void findIndexes(int[] indexes, int from, int to, ReadBuffers.Level buffers) {
+    int[] output = buffers.positions;
+    int start = from == to ? 0 : indexes[from] & -GROUP_LENGTH;
+    if (from == to || (to - from) * MAX_INDEXED_SPARSITY < indexes[to - 1] - start) {
+      for (int i = from; i < to; i++) {
+        output[i - from] = findIndex(indexes[i]);
+      }
+      return;
+    }
+    int end = indexes[to - 1] + 1;
+    copyWords(start, end, buffers);
+    long[] words = buffers.positionWords;
+    int[] ranks = buffers.targets;
+    for (int word = 0, rank = getRank(start), wordCount = Math.ceilDiv(end - start, Long.SIZE);
+        word < wordCount;
+        word++) {
+      ranks[word] = rank;
+      rank += Long.bitCount(words[word]);
+    }
+    for (int i = from; i < to; i++) {
+      int index = indexes[i] - start;
+      long lowerBits = words[index >>> 6] << ~index;
+      // The sign is the bit of the index itself.
+      int rank = ranks[index >>> 6] + Long.bitCount(lowerBits << 1);
+      output[i - from] = rank ^ ~(int) (lowerBits >> 63);
+    }
+  }
+
+  /** Loads the ranks and the members of the groups of {@code from} to {@code to} (exclusive). */
+  private int loadGroups(int from, int to) {
+    int firstGroup = from / GROUP_LENGTH;
+    int endGroup = Math.ceilDiv(to, GROUP_LENGTH);
+    int origin = data.loadBytes(firstGroup * Short.BYTES, (endGroup + 1) * Short.BYTES);
+    int start =
+        isBitmap
+            ? firstGroup * GROUP_LENGTH / Byte.SIZE
+            : getGroupRank(data.getBytes(), origin, firstGroup);
+    int end =
+        isBitmap
+            ? Math.ceilDiv(to, Long.SIZE) * Long.BYTES
+            : getGroupRank(data.getBytes(), origin, endGroup);
+    return data.loadBytes(membersOffset + start, membersOffset + end);
+  }
+
   /** Returns the number of members below {@code index}, which must be less than the length. */
   int getRank(int index) {
+    int group = index / GROUP_LENGTH;
     if (index % GROUP_LENGTH == 0) {
-      return getGroupRank(index / GROUP_LENGTH);
+      int origin = data.loadBytes(group * Short.BYTES, (group + 1) * Short.BYTES);
+      return getGroupRank(data.getBytes(), origin, group);
     }
     int found = findIndex(index);
     return found < 0 ? ~found : found;
@@ -132,10 +178,13 @@ final class PositionSet {
 
   /**
    * Writes the members from {@code from} to {@code to} (exclusive), less {@code from}, to {@code
-   * output} and returns their count. The range is not empty and at most a page long.
+   * output} and returns their count. The range is not empty and at most {@link
+   * SelectedRange#MAX_ROWS} long.
    */
   int readPositions(int from, int to, int[] output) {
-    return isBitmap ? readBitmapPositions(from, to, output) : readListedPositions(from, to, output);
+    return isBitmap
+        ? readBitmapPositions(from, to, output)
+        : readListedPositions(from, to, from, output);
   }
 
   /**
@@ -143,127 +192,68 @@ final class PositionSet {
    * buffers.positionWords}, and returns the number of members.
    */
   int readWords(int from, int to, ReadBuffers.Level buffers) {
+    copyWords(from, to, buffers);
+    return BitmapKernels.countBits(buffers.positionWords, 0, Math.ceilDiv(to - from, Long.SIZE));
+  }
+
+  /** Like {@link #readWords}. It overwrites {@code buffers.targets}. */
+  void copyWords(int from, int to, ReadBuffers.Level buffers) {
     long[] words = buffers.positionWords;
     int wordCount = Math.ceilDiv(to - from, Long.SIZE);
     if (isBitmap) {
-      BitmapKernels.convertToWords(copyBitmap(from, to), wordCount, words);
-    } else if (convertedPages == 0 && to - from < SelectedRange.MAX_ROWS) {
-      convertListToWords(from & -GROUP_LENGTH, to, words, 0);
-      System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
-    } else {
-      convertPages(from, to);
-      System.arraycopy(convertedWords, from / Long.SIZE, words, 0, wordCount);
-    }
-    words[wordCount - 1] &= -1L >>> -to;
-    return BitmapKernels.countBits(words, 0, wordCount);
-  }
-
-  private void convertPages(int from, int to) {
-    long pages = ColumnChunk.getAllPages(to) & (-1L << (from / ColumnChunk.PAGE_ROWS));
-    if ((pages & ~convertedPages) == 0) {
+      int position = loadGroups(from, to) + membersOffset + from / Byte.SIZE;
+      BitmapKernels.convertToWords(data.getBytes(), position, wordCount, words);
+      words[wordCount - 1] &= -1L >>> -to;
       return;
     }
-    if (convertedPages == 0) {
-      convertedWords = new long[ColumnChunk.countPages(length) * ColumnChunk.PAGE_WORDS];
-    }
-    int start = from & -ColumnChunk.PAGE_ROWS;
-    int end = Math.min(length, ColumnChunk.countPages(to) * ColumnChunk.PAGE_ROWS);
-    convertListToWords(start, end, convertedWords, start / Long.SIZE);
-    convertedPages |= pages;
-  }
-
-  /** Writes the words of whole groups, of which the first starts at {@code from}. */
-  private void convertListToWords(int from, int to, long[] words, int firstWord) {
-    int firstGroup = from / GROUP_LENGTH;
-    int groupCount = (to - 1) / GROUP_LENGTH + 1 - firstGroup;
-    int firstRank = getGroupRank(firstGroup);
-    int listStart = (groupCount + 1) * Short.BYTES;
-    ReadBuffers buffers = ReadBuffers.get();
-    byte[] bytes = buffers.packed;
-    file.copyBytes(ranksOffset + firstGroup * Short.BYTES, listStart, bytes, 0);
-    file.copyBytes(
-        membersOffset + firstRank,
-        getGroupRank(firstGroup + groupCount) - firstRank,
-        bytes,
-        listStart);
-    boolean[] flags = buffers.flags;
-    int batchGroups = SelectedRange.MAX_ROWS / GROUP_LENGTH;
-    for (int batch = 0, next = listStart; batch < groupCount; batch += batchGroups) {
-      int count = Math.min(batchGroups, groupCount - batch);
-      Arrays.fill(flags, 0, count * GROUP_LENGTH, false);
-      for (int group = 0; group < count; group++) {
-        int endRank = (char) LittleEndian.getLong(bytes, (batch + group + 1) * Short.BYTES);
-        next = setFlags(bytes, next, listStart + endRank - firstRank, flags, group * GROUP_LENGTH);
-      }
-      BitmapKernels.packFlags(
-          flags,
-          count * GROUP_LENGTH / Long.SIZE,
-          words,
-          firstWord + batch * GROUP_LENGTH / Long.SIZE);
-    }
-  }
-
-  /**
-   * Sets the flag at {@code offset} plus each of {@code lowBytes[from..to)}, and returns {@code
-   * to}. A step takes eight members, repeating the first in place of missing ones, so that a sparse
-   * group has no unpredictable branch.
-   */
-  private static int setFlags(byte[] lowBytes, int from, int to, boolean[] flags, int offset) {
-    for (int next = from; next < to; next += Math.min(Long.BYTES, to - next)) {
-      long members = LittleEndian.getLong(lowBytes, next);
-      long present = -1L >>> -(Math.min(Long.BYTES, to - next) * Byte.SIZE);
-      members = (members & present) | ((members & 0xFF) * 0x0101010101010101L & ~present);
-      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-        flags[offset + ((int) (members >>> shift) & 0xFF)] = true;
+    Arrays.fill(words, 0, wordCount, 0);
+    int[] members = buffers.targets;
+    for (int start = from; start < to; start += SelectedRange.MAX_ROWS) {
+      int count =
+          readListedPositions(start, Math.min(to, start + SelectedRange.MAX_ROWS), from, members);
+      for (int i = 0; i < count; i++) {
+        words[(members[i] >>> 6) & (words.length - 1)] |= 1L << members[i];
       }
     }
-    return to;
-  }
-
-  /** Copies the words that overlap the range, with the bits outside it cleared. */
-  private byte[] copyBitmap(int from, int to) {
-    byte[] bitmap = ReadBuffers.get().packed;
-    int lastWordOffset = ((to - 1) / Long.SIZE - from / Long.SIZE) * Long.BYTES;
-    file.copyBytes(
-        membersOffset + from / Long.SIZE * Long.BYTES, lastWordOffset + Long.BYTES, bitmap, 0);
-    LittleEndian.putLong(bitmap, 0, LittleEndian.getLong(bitmap, 0) & (-1L << from));
-    LittleEndian.putLong(
-        bitmap, lastWordOffset, LittleEndian.getLong(bitmap, lastWordOffset) & (-1L >>> -to));
-    return bitmap;
   }
 
   private int readBitmapPositions(int from, int to, int[] output) {
-    byte[] bitmap = copyBitmap(from, to);
+    int members = loadGroups(from, to) + membersOffset;
+    byte[] bytes = data.getBytes();
     int count = 0;
-    for (int start = from & -Long.SIZE, offset = 0;
-        start < to;
-        start += Long.SIZE, offset += Long.BYTES) {
-      for (long bits = LittleEndian.getLong(bitmap, offset); bits != 0; bits &= bits - 1) {
-        output[count++] = start - from + Long.numberOfTrailingZeros(bits);
-      }
+    for (int start = from & -Long.SIZE; start < to; start += Long.SIZE) {
+      long bits = LittleEndian.getLong(bytes, members + start / Byte.SIZE);
+      bits &= start < from ? -1L << from : -1L;
+      bits &= start + Long.SIZE > to ? -1L >>> -to : -1L;
+      count = BitmapKernels.appendSetBits(bits, start - from, output, count);
     }
     return count;
   }
 
-  private int readListedPositions(int from, int to, int[] output) {
-    int lastGroup = (to - 1) / GROUP_LENGTH;
+  /** Writes the members less {@code base}. */
+  private int readListedPositions(int from, int to, int base, int[] output) {
     int firstRank = getRank(from);
-    byte[] lowBytes = ReadBuffers.get().packed;
-    file.copyBytes(membersOffset + firstRank, getGroupRank(lastGroup + 1) - firstRank, lowBytes, 0);
+    int origin = loadGroups(from, to);
+    byte[] bytes = data.getBytes();
     int count = 0;
-    for (int group = from / GROUP_LENGTH; group <= lastGroup; group++) {
-      for (int end = getGroupRank(group + 1) - firstRank; count < end; count++) {
-        int position = group * GROUP_LENGTH + (lowBytes[count] & 0xFF);
-        if (position >= to) {
-          return count;
-        }
-        output[count] = position - from;
-      }
+    for (int group = from / GROUP_LENGTH; group * GROUP_LENGTH < to; group++) {
+      int end = getGroupRank(bytes, origin, group + 1) - firstRank;
+      BitmapKernels.widenBytes(
+          bytes,
+          origin + membersOffset + firstRank + count,
+          end - count,
+          group * GROUP_LENGTH - base,
+          output,
+          count);
+      count = end;
+    }
+    while (count > 0 && output[count - 1] >= to - base) {
+      count--;
     }
     return count;
   }
 
-  private int getGroupRank(int group) {
-    return file.getInt(ranksOffset + group * Short.BYTES) & 0xFFFF;
+  private static int getGroupRank(byte[] bytes, int origin, int group) {
+    return (char) LittleEndian.getLong(bytes, origin + group * Short.BYTES);
   }
 }

@@ -31,8 +31,8 @@ import jdk.incubator.vector.VectorMask;
  * boundary, so its permutation and shifts are the same throughout a loop. No vector is passed to
  * another method, because it would be boxed whenever that method is not inlined.
  *
- * <p>The packed input starts at index 0, or at {@code packedOffset}, and is followed by {@link
- * #PADDING_BYTES} of any content.
+ * <p>The packed input starts at {@code packedOffset}, and is followed by {@link #PADDING_BYTES} of
+ * any content.
  */
 public final class UnpackKernels {
   /** Filters round the count up to 64 values, and the last load reads a whole vector. */
@@ -56,7 +56,9 @@ public final class UnpackKernels {
 
   private UnpackKernels() {}
 
-  /** Writes {@code base} plus each of {@code count} values of width 1 to 26 to {@code output}. */
+  /**
+   * Writes {@code base} plus each of {@code count} values of a positive width to {@code output}.
+   */
   public static void unpackInts(
       byte[] packed,
       int packedOffset,
@@ -68,9 +70,12 @@ public final class UnpackKernels {
     ByteVector permutation =
         ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
-    int i = 0;
+    int i =
+        width > MAX_INT_WIDTH
+            ? unpackWideInts(packed, packedOffset, width, count, base, output, outputOffset)
+            : 0;
     for (int bit = packedOffset * Byte.SIZE;
-        i <= count - INT_LANES;
+        width <= MAX_INT_WIDTH && i <= count - INT_LANES;
         i += INT_LANES, bit += INT_LANES * width) {
       if (INT_LANES < Byte.SIZE) {
         permutation =
@@ -90,13 +95,53 @@ public final class UnpackKernels {
     }
   }
 
+  /** Unpacks whole vectors of values that may span five bytes, and returns their number. */
+  private static int unpackWideInts(
+      byte[] packed,
+      int packedOffset,
+      int width,
+      int count,
+      int base,
+      int[] output,
+      int outputOffset) {
+    if (width > Integer.SIZE || INT_LANES < Byte.SIZE) {
+      return 0;
+    }
+    ByteVector permutation =
+        ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
+    IntVector startBits =
+        IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES)
+            .neg()
+            .add(Integer.SIZE - width);
+    IntVector nextByteShifts = startBits.neg().add(Byte.SIZE);
+    int i = 0;
+    for (int position = packedOffset;
+        i <= count - INT_LANES;
+        i += INT_LANES, position += INT_LANES / Byte.SIZE * width) {
+      permutation
+          .selectFrom(ByteVector.fromArray(BYTES, packed, position))
+          .reinterpretAsInts()
+          .lanewise(LSHR, startBits)
+          .or(
+              permutation
+                  .selectFrom(ByteVector.fromArray(BYTES, packed, position + 1))
+                  .reinterpretAsInts()
+                  .lanewise(LSHL, nextByteShifts))
+          .and(-1 >>> -width)
+          .add(base)
+          .intoArray(output, outputOffset + i);
+    }
+    return i;
+  }
+
   /**
-   * Like {@link #unpackInts}, for only the values whose bit is set in {@code wordCount} words from
-   * {@code firstWord}. One more vector of {@code output} may change. Requires {@link
-   * Species#HAS_COMPRESS}.
+   * Like {@link #unpackInts}, for a width of at most {@link #MAX_INT_WIDTH} and only the values
+   * whose bit is set in {@code wordCount} words from {@code firstWord}. One more vector of {@code
+   * output} may change. Requires {@link Species#HAS_COMPRESS}.
    */
   public static void selectInts(
       byte[] packed,
+      int packedOffset,
       int width,
       long[] bitmap,
       int firstWord,
@@ -108,7 +153,7 @@ public final class UnpackKernels {
         ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
     int stride = INT_LANES / Byte.SIZE * width;
-    int position = 0;
+    int position = packedOffset;
     int next = outputOffset;
     for (int word = 0; word < wordCount; word++) {
       long bits = bitmap[firstWord + word];
@@ -169,19 +214,27 @@ public final class UnpackKernels {
    * unsigned bounds {@code low} and {@code high}, which must fit the positive {@code width}.
    */
   public static void markRange(
-      byte[] packed, int width, long low, long high, long[] bitmap, int firstWord, int wordCount) {
+      byte[] packed,
+      int packedOffset,
+      int width,
+      long low,
+      long high,
+      long[] bitmap,
+      int firstWord,
+      int wordCount) {
     // A value matches if value - low <= high - low, unsigned. Adding the sign bit makes that
     // signed.
     long bias = (low << -width) + Long.MIN_VALUE;
     long limit = ((high - low + 1) << -width) - 1 + Long.MIN_VALUE;
     if (width == 1) {
       for (int word = 0; word < wordCount; word++) {
-        long ones = LittleEndian.getLong(packed, word * Long.BYTES);
+        long ones = LittleEndian.getLong(packed, packedOffset + word * Long.BYTES);
         bitmap[firstWord + word] |= (ones & -high) | (~ones & (low - 1));
       }
     } else if (width <= 10 || width == 12 || width == Short.SIZE) {
       markShortRange(
           packed,
+          packedOffset,
           width,
           (short) (bias >>> 48),
           (short) (limit >>> 48),
@@ -190,14 +243,22 @@ public final class UnpackKernels {
           wordCount);
     } else if (width <= MAX_INT_WIDTH || width == 28 || width == Integer.SIZE) {
       markIntRange(
-          packed, width, (int) (bias >>> 32), (int) (limit >>> 32), bitmap, firstWord, wordCount);
+          packed,
+          packedOffset,
+          width,
+          (int) (bias >>> 32),
+          (int) (limit >>> 32),
+          bitmap,
+          firstWord,
+          wordCount);
     } else {
-      markLongRange(packed, width, bias, limit, bitmap, firstWord, wordCount);
+      markLongRange(packed, packedOffset, width, bias, limit, bitmap, firstWord, wordCount);
     }
   }
 
   private static void markShortRange(
       byte[] packed,
+      int packedOffset,
       int width,
       short bias,
       short limit,
@@ -208,11 +269,12 @@ public final class UnpackKernels {
         ByteVector.fromArray(BYTES, SHORT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     ShortVector multipliers =
         ShortVector.fromArray(SHORTS, SHORT_MULTIPLIERS, getTableRow(width, 0) * SHORT_LANES);
+    int stride = SHORT_LANES / Byte.SIZE * width;
+    int position = packedOffset;
     for (int word = 0; word < wordCount; word++) {
       long outside = 0;
-      for (int lane = 0; lane < Long.SIZE; lane += SHORT_LANES) {
-        ByteVector bytes =
-            ByteVector.fromArray(BYTES, packed, ((word * Long.SIZE + lane) >>> 3) * width);
+      for (int lane = 0; lane < Long.SIZE; lane += SHORT_LANES, position += stride) {
+        ByteVector bytes = ByteVector.fromArray(BYTES, packed, position);
         outside |=
             permutation
                     .selectFrom(bytes)
@@ -228,11 +290,18 @@ public final class UnpackKernels {
   }
 
   private static void markIntRange(
-      byte[] packed, int width, int bias, int limit, long[] bitmap, int firstWord, int wordCount) {
+      byte[] packed,
+      int packedOffset,
+      int width,
+      int bias,
+      int limit,
+      long[] bitmap,
+      int firstWord,
+      int wordCount) {
     ByteVector permutation =
         ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
-    int bit = 0;
+    int bit = packedOffset * Byte.SIZE;
     for (int word = 0; word < wordCount; word++) {
       long outside = 0;
       for (int lane = 0; lane < Long.SIZE; lane += INT_LANES, bit += INT_LANES * width) {
@@ -257,6 +326,7 @@ public final class UnpackKernels {
 
   private static void markLongRange(
       byte[] packed,
+      int packedOffset,
       int width,
       long bias,
       long limit,
@@ -267,7 +337,7 @@ public final class UnpackKernels {
         ByteVector.fromArray(BYTES, LONG_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     LongVector shifts =
         LongVector.fromArray(LONGS, LONG_SHIFTS, getTableRow(width, 0) * LONG_LANES);
-    int bit = 0;
+    int bit = packedOffset * Byte.SIZE;
     for (int word = 0; word < wordCount; word++) {
       long outside = 0;
       for (int lane = 0; lane < Long.SIZE; lane += LONG_LANES, bit += LONG_LANES * width) {

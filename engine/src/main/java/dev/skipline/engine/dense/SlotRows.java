@@ -1,0 +1,135 @@
+package dev.skipline.engine.dense;
+
+import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
+import static dev.skipline.storage.encoding.Species.INT_LANES;
+
+import dev.skipline.engine.vector.DenseKernels;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The codes of one block of rows, and what the accumulators derive from them, computed once. */
+final class SlotRows {
+  /** Up to this many masked SIMD passes are faster than a scalar pass that adds values. */
+  private static final int MAX_MASKED_PASSES = HAS_COMPRESS ? 8 : INT_LANES / 4 + 1;
+
+  /** The same for a scalar pass that only counts. */
+  private static final int MAX_COUNTING_PASSES = INT_LANES / 4 + 1;
+
+  static final int MAX_MASKED_CODES = MAX_MASKED_PASSES * OffsetKernels.PASS_CODE_COUNT;
+
+  private final int[] lanes = new int[OffsetKernels.PASS_CODE_COUNT * INT_LANES];
+  private final int[] rowCounts = new int[MAX_MASKED_CODES];
+  private final long[] sums = new long[MAX_MASKED_CODES];
+  private int @Nullable [] codes;
+  private int[] slots = {};
+  private int[] fields = {};
+  private int rowCount;
+  private int codeCount;
+  private int replicaCount;
+  private boolean hasSlots;
+
+  /** {@code newCodes} is null if there is only one code. */
+  void beginBlock(
+      int @Nullable [] newCodes, int newRowCount, int newCodeCount, int newReplicaCount) {
+    codes = newCodes;
+    rowCount = newRowCount;
+    codeCount = newCodeCount;
+    replicaCount = newReplicaCount;
+    hasSlots = false;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  int getCodeCount() {
+    return codeCount;
+  }
+
+  int getFirstSlot(int code) {
+    return code * replicaCount;
+  }
+
+  int getReplicaCount() {
+    return replicaCount;
+  }
+
+  /** Returns the passes of {@link #sumByCode} for offsets up to {@code maxOffset}. */
+  int countMaskedPasses(int maxOffset) {
+    int fieldCount = maxOffset >>> OffsetKernels.FIELD_BITS == 0 ? 1 : 2;
+    return codes == null ? 0 : fieldCount * Math.ceilDiv(codeCount, OffsetKernels.PASS_CODE_COUNT);
+  }
+
+  static boolean prefersMaskedPasses(int passCount) {
+    return passCount <= MAX_MASKED_PASSES;
+  }
+
+  /** Computes {@link #getCodeRowCount} and {@link #getCodeSum}. */
+  void sumByCode(int[] offsets, int maxOffset) {
+    if (codes == null) {
+      rowCounts[0] = rowCount;
+      sums[0] = OffsetKernels.sumOffsets(offsets, rowCount);
+      return;
+    }
+    Arrays.fill(sums, 0);
+    if (maxOffset >>> OffsetKernels.FIELD_BITS == 0) {
+      OffsetKernels.sumByCode(codes, codeCount, offsets, rowCount, 0, lanes, rowCounts, sums);
+      return;
+    }
+    fields = IntArrays.grow(fields, rowCount, 0);
+    for (int shift = 0; shift < Integer.SIZE; shift += OffsetKernels.FIELD_BITS) {
+      OffsetKernels.extractFields(offsets, rowCount, shift, fields);
+      OffsetKernels.sumByCode(codes, codeCount, fields, rowCount, shift, lanes, rowCounts, sums);
+    }
+  }
+
+  long getCodeRowCount(int code) {
+    return rowCounts[code];
+  }
+
+  long getCodeSum(int code) {
+    return sums[code];
+  }
+
+  /** Adds 1 for each row to the state of one of its code's slots. */
+  void addRowCounts(long[] states) {
+    if (codes == null || countMaskedPasses(0) > MAX_COUNTING_PASSES) {
+      DenseKernels.addConstant(getSlots(), rowCount, 1, states);
+      return;
+    }
+    sumByCode(codes, codeCount);
+    for (int code = 0; code < codeCount; code++) {
+      states[getFirstSlot(code)] += rowCounts[code];
+    }
+  }
+
+  /** Like {@link #addRowCounts}, but adds any positive number for a code that has rows. */
+  void markCodes(long[] states) {
+    if (codes == null || codeCount > MAX_MASKED_PASSES * Integer.SIZE) {
+      addRowCounts(states);
+      return;
+    }
+    for (int first = 0; first < codeCount; first += Integer.SIZE) {
+      int bits = OffsetKernels.findOccurringCodes(codes, rowCount, first);
+      for (; bits != 0; bits &= bits - 1) {
+        states[getFirstSlot(first + Integer.numberOfTrailingZeros(bits))]++;
+      }
+    }
+  }
+
+  /** Returns the slot of each row, or null if there is only one code. */
+  int @Nullable [] getSlots() {
+    if (codes == null || replicaCount == 1) {
+      return codes;
+    }
+    // Only masked passes read the codes again.
+    boolean keepsCodes = codeCount <= MAX_MASKED_CODES;
+    if (!hasSlots) {
+      slots = keepsCodes ? IntArrays.grow(slots, rowCount, 0) : slots;
+      DenseKernels.spreadOverReplicas(codes, rowCount, replicaCount, keepsCodes ? slots : codes);
+      hasSlots = true;
+    }
+    return keepsCodes ? slots : codes;
+  }
+}
