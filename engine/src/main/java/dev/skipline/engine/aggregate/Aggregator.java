@@ -10,6 +10,7 @@ import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.GroupTable;
 import dev.skipline.engine.partition.PackedRows;
@@ -19,6 +20,7 @@ import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -27,6 +29,9 @@ import java.util.stream.IntStream;
  * sum(x)} and {@code avg(x)}, share one accumulator.
  */
 public final class Aggregator implements AutoCloseable {
+  /** The rows of a batch that is consumed while it is in the CPU cache. */
+  public static final int TRANSIENT_BATCH_ROWS = 4096;
+
   /** {@code firstColumn} is the index of the first state column in a partial batch. */
   private record State(
       StateType type, AggregateInput input, Accumulator accumulator, int firstColumn) {
@@ -51,6 +56,20 @@ public final class Aggregator implements AutoCloseable {
 
   /** The states in the order of a partial batch's columns, in which one may repeat. */
   private final IntArrayList serializedStates = new IntArrayList();
+
+  private final ScratchArrays scratchArrays = new ScratchArrays();
+
+  /** The part of {@link #memory} that is for built batches, and for {@link #scratchArrays}. */
+  private long batchBytes;
+
+  private long scratchBytes;
+
+  /** Creates an aggregator for {@code output}, a {@code Groups} or {@code MergedGroups}. */
+  public static Aggregator create(ScanOutput output, MemoryBudget budget) {
+    return output instanceof ScanOutput.Groups groups
+        ? new Aggregator(groups, budget)
+        : new Aggregator((ScanOutput.MergedGroups) output, budget);
+  }
 
   public Aggregator(ScanOutput.Groups output, MemoryBudget budget) {
     this(output.keys(), false, budget);
@@ -99,19 +118,24 @@ public final class Aggregator implements AutoCloseable {
 
   /** Evaluates the keys, filters and arguments over {@code columns}, and aggregates the rows. */
   public void addInput(IntFunction<Vector> columns, int rowCount) {
-    int[] groupIds = new int[rowCount];
+    int[] groupIds = ScratchArrays.takeUninitializedInts(rowCount);
     assignGroups(evaluateAll(keys, columns, rowCount), groupIds);
     for (int index = 0; index < states.size(); index++) {
       Cancellation.checkCurrent();
       AggregateInput input = states.get(index).input;
       if (input.filter().equals(Expression.TRUE)) {
-        addRows(index, groupIds, evaluateAll(input.values(), columns, rowCount));
+        Batch values = evaluateAll(input.values(), columns, rowCount);
+        if (keys.isEmpty() && rowCount > 0) {
+          addRows(index, 0, values);
+        } else {
+          addRows(index, groupIds, values);
+        }
         continue;
       }
       LongVector matches =
           (LongVector) ExpressionEvaluator.evaluate(input.filter(), columns, rowCount);
-      int[] rows = new int[rowCount];
-      int[] matchingGroupIds = new int[rowCount];
+      int[] rows = ScratchArrays.takeUninitializedInts(rowCount);
+      int[] matchingGroupIds = ScratchArrays.takeUninitializedInts(rowCount);
       int count = 0;
       for (int row = 0; row < rowCount; row++) {
         rows[count] = row;
@@ -126,7 +150,8 @@ public final class Aggregator implements AutoCloseable {
     }
   }
 
-  private static Batch evaluateAll(
+  /** Returns the values of {@code expressions} over {@code columns}. */
+  public static Batch evaluateAll(
       List<Expression> expressions, IntFunction<Vector> columns, int rowCount) {
     return TaskMemory.callScoped(() -> {
       List<Vector> vectors = new ArrayList<>(expressions.size());
@@ -143,11 +168,11 @@ public final class Aggregator implements AutoCloseable {
   /** Merges a partial batch, which may be retained but is never modified. */
   public void mergePartial(Batch partial) {
     if (isPacked(partial)) {
-      new RowUnpacker(partialTypes).unpackRows(PackedRows.listAll(partial), this::mergePartial);
+      mergeCells(PackedRows.listAll(partial));
       return;
     }
     int rowCount = partial.rowCount();
-    int[] groupIds = new int[rowCount];
+    int[] groupIds = ScratchArrays.takeUninitializedInts(rowCount);
     assignGroups(partial, groupIds);
     for (State state : states) {
       Cancellation.checkCurrent();
@@ -157,25 +182,52 @@ public final class Aggregator implements AutoCloseable {
     }
   }
 
+  /** Merges the cells of packed partial batches. */
+  void mergeCells(List<PackedRows> cells) {
+    RowUnpacker unpacker = new RowUnpacker(partialTypes, groups);
+    for (List<PackedRows> batch : RowUnpacker.divideCells(cells)) {
+      runWithScratch(() -> mergePartial(unpacker.unpackCells(batch)));
+    }
+  }
+
+  /** Fresh arrays would each miss the CPU cache, which costs more than to aggregate them. */
+  private void runWithScratch(Runnable work) {
+    scratchArrays.runReusing(work);
+    memory.addBytes(scratchArrays.getRetainedBytes() - scratchBytes);
+    scratchBytes = scratchArrays.getRetainedBytes();
+  }
+
   boolean isPacked(Batch partial) {
     return PackedRows.isPacked(partial, partialTypes);
   }
 
-  List<DataType> getPartialTypes() {
+  public List<DataType> getPartialTypes() {
     return partialTypes;
   }
 
   /** Removes all groups and keeps room for as many. */
-  void clearGroups() {
+  public void clearGroups() {
     int groupCount = getGroupCount();
-    if (groupCount > 0) {
-      groups.clearGroups();
-      memory.close();
-      states.replaceAll(state ->
-          new State(
-              state.type, state.input, state.type.createAccumulator(memory), state.firstColumn));
-      states.forEach(state -> state.accumulator.ensureCapacity(groupCount + groupCount / 16));
+    if (groupCount == 0) {
+      return;
     }
+    groups.clearGroups();
+    memory.addBytes(-batchBytes);
+    batchBytes = 0;
+    for (State state : states) {
+      if (!state.accumulator.clearStates(groupCount)) {
+        replaceAccumulators(groupCount + groupCount / 16);
+        return;
+      }
+    }
+  }
+
+  private void replaceAccumulators(int capacity) {
+    memory.setBytes(scratchBytes);
+    states.replaceAll(state ->
+        new State(
+            state.type, state.input, state.type.createAccumulator(memory), state.firstColumn));
+    states.forEach(state -> state.accumulator.ensureCapacity(capacity));
   }
 
   public List<Expression> getKeys() {
@@ -212,33 +264,69 @@ public final class Aggregator implements AutoCloseable {
 
   /** Returns the keys and results of all groups; exactly one row if there are no keys. */
   public List<Batch> buildFinalBatches() {
+    return buildBatches(false, prepareResults(), Vectors.MAX_OUTPUT_ROWS);
+  }
+
+  /** Creates the group of an aggregation without keys, and returns the indexes of all calls. */
+  private List<Integer> prepareResults() {
     if (keys.isEmpty()) {
       assignGroups(new Batch(1, List.of()), new int[1]);
     }
-    return buildBatches(
-        false, IntStream.range(0, calls.size()).boxed().toList(), Vectors.MAX_OUTPUT_ROWS);
+    return IntStream.range(0, calls.size()).boxed().toList();
   }
 
-  /** Returns the keys, optionally the states, and then the results of {@code resultCalls}. */
-  List<Batch> buildBatches(boolean includesStates, List<Integer> resultCalls, int maxBatchRows) {
+  private List<Batch> buildBatches(
+      boolean includesStates, List<Integer> resultCalls, int maxBatchRows) {
     List<Batch> batches = new ArrayList<>();
     for (int from = 0; from < getGroupCount(); from += maxBatchRows) {
-      int count = Math.min(maxBatchRows, getGroupCount() - from);
-      List<Vector> columns = new ArrayList<>(groups.getKeys(from, count).columns());
-      for (int i = 0; includesStates && i < serializedStates.size(); i++) {
-        columns.addAll(buildStates(serializedStates.getInt(i), from, count));
-      }
-      for (int call : resultCalls) {
-        columns.add(
-            states
-                .get(statesByCall.getInt(call))
-                .accumulator
-                .buildResults(calls.get(call), from, count));
-      }
-      batches.add(new Batch(count, columns));
-      memory.addBytes(batches.getLast().estimateBytes());
+      int firstGroup = from;
+      Batch batch =
+          ScratchArrays.callAllocating(
+              () -> buildBatch(includesStates, resultCalls, firstGroup, maxBatchRows));
+      batches.add(batch);
+      long byteCount = batch.estimateBytes();
+      memory.addBytes(byteCount);
+      batchBytes += byteCount;
     }
     return batches;
+  }
+
+  /** Like {@link #buildPartialBatches}; {@code visitor} may retain only the bytes of strings. */
+  public void visitPartialBatches(int maxBatchRows, Consumer<Batch> visitor) {
+    visitBatches(true, List.of(), maxBatchRows, visitor);
+  }
+
+  /** Like {@link #buildFinalBatches}; {@code visitor} may retain only the bytes of strings. */
+  void visitFinalBatches(Consumer<Batch> visitor) {
+    visitBatches(false, prepareResults(), TRANSIENT_BATCH_ROWS, visitor);
+  }
+
+  /** Visits the keys, optionally the states, and then the results of {@code resultCalls}. */
+  void visitBatches(
+      boolean includesStates,
+      List<Integer> resultCalls,
+      int maxBatchRows,
+      Consumer<Batch> visitor) {
+    for (int from = 0; from < getGroupCount(); from += maxBatchRows) {
+      int firstGroup = from;
+      Cancellation.checkCurrent();
+      runWithScratch(
+          () -> visitor.accept(buildBatch(includesStates, resultCalls, firstGroup, maxBatchRows)));
+    }
+  }
+
+  private Batch buildBatch(
+      boolean includesStates, List<Integer> resultCalls, int from, int maxBatchRows) {
+    int count = Math.min(maxBatchRows, getGroupCount() - from);
+    List<Vector> columns = new ArrayList<>(groups.getKeys(from, count).columns());
+    for (int i = 0; includesStates && i < serializedStates.size(); i++) {
+      columns.addAll(buildStates(serializedStates.getInt(i), from, count));
+    }
+    for (int call : resultCalls) {
+      Accumulator accumulator = states.get(statesByCall.getInt(call)).accumulator;
+      columns.add(accumulator.buildResults(calls.get(call), from, count));
+    }
+    return new Batch(count, columns);
   }
 
   /**
@@ -253,6 +341,11 @@ public final class Aggregator implements AutoCloseable {
 
   public StateType getStateType(int input) {
     return states.get(input).type;
+  }
+
+  /** Whether a state grows with the rows of its group. */
+  public boolean hasUnboundedState() {
+    return states.stream().anyMatch(state -> state.type.isUnbounded());
   }
 
   /** Whether the inputs are a rollup's states instead of values. */
@@ -273,6 +366,11 @@ public final class Aggregator implements AutoCloseable {
   /** See {@link GroupTable#internValues}. */
   public Vector internKeyValues(int key, Vector values) {
     return groups.internValues(key, values);
+  }
+
+  /** See {@link GroupTable#internPackedText}. */
+  public Vector internPackedText(int key, LongVector packed) {
+    return groups.internPackedText(key, packed);
   }
 
   /** See {@link GroupTable#findKeys}. */

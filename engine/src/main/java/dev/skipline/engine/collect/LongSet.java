@@ -1,7 +1,7 @@
 package dev.skipline.engine.collect;
 
 import dev.skipline.core.memory.MemoryReservation;
-import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.engine.vector.LongBounds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -50,7 +50,7 @@ final class LongSet {
     this.deduplicator = deduplicator;
   }
 
-  /** Suits ascending values, or a sole set, whose bitmap stays in the CPU cache. */
+  /** Suits ascending values, or many for one set, whose bitmap stays in the CPU cache. */
   void addValues(long[] values, int count) {
     int index = 0;
     while (index < count) {
@@ -82,9 +82,7 @@ final class LongSet {
     LongSection kind = LongSection.readKind(section);
     if (kind == LongSection.RUN) {
       addRun(section);
-      if (!moveToBitmap(0)) {
-        getOverflow().runs.compactIfGrown();
-      }
+      compactRuns();
       return;
     }
     if (kind == LongSection.GAPS) {
@@ -93,6 +91,12 @@ final class LongSet {
     }
     if (kind != LongSection.BITMAP || !addBitmap(section)) {
       LongSection.readValues(section, deduplicator.getBlock(), this::addValues);
+    }
+  }
+
+  private void compactRuns() {
+    if (!moveToBitmap(0)) {
+      getOverflow().runs.compactIfGrown();
     }
   }
 
@@ -140,13 +144,18 @@ final class LongSet {
   }
 
   private void extendBoundsToBuffer() {
-    extendBounds(
-        DenseKernels.findGreatest(buffer, bufferSize, -1),
-        DenseKernels.findGreatest(buffer, bufferSize, 0));
+    LongBounds bounds = LongBounds.of(buffer, bufferSize);
+    extendBounds(bounds.min(), bounds.max());
   }
 
   /** Leaves room for at least one value in the full buffer. */
   private void freeBuffer() {
+    if (hasRuns() && buffer.length >= MAX_BUFFER_VALUES) {
+      // The run finds the bounds of the buffer, which saves a pass.
+      moveBufferToRun();
+      compactRuns();
+      return;
+    }
     if (bufferSize >= MIN_COMPACTED_VALUES && !moveToBitmap(0) && !hasRuns()) {
       bufferSize = deduplicator.removeDuplicates(buffer, bufferSize);
     }

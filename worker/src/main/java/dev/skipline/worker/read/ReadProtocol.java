@@ -41,6 +41,9 @@ public final class ReadProtocol {
   public static final RpcMethod<CachedValues, Empty> STORE_CACHED =
       new RpcMethod<>("cache.store", CachedValues.class, Empty.class).asBulk();
 
+  public static final Duration CLAIM_DURATION = Duration.ofSeconds(1);
+  public static final Duration CLAIM_WAIT = Duration.ofMillis(100);
+
   /** The time after which a node drops a held result that was neither fetched nor renewed. */
   public static final Duration HELD_RESULT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -78,6 +81,7 @@ public final class ReadProtocol {
    *
    * @param fragment runs over the scan's rows, and its output is the result
    * @param allowsSpill whether groups that exceed the node's memory may be held as an output
+   * @param compactsText whether packed groups may hold text in the forms of protocol 5
    */
   public record ScanRequest(
       List<List<SegmentScan>> resultGroups,
@@ -86,7 +90,8 @@ public final class ReadProtocol {
       long maxInlineBytes,
       List<ArrayReference> arrays,
       ExchangeProtocol.@Nullable ScanFragment fragment,
-      boolean allowsSpill) {
+      boolean allowsSpill,
+      @Tag(Tag.FIRST_HINT) boolean compactsText) {
     /** Returns this request with each digest in its expressions replaced by the array. */
     ScanRequest resolveArrays(Map<String, VectorList> arraysByDigest) {
       SharedArrays resolver = SharedArrays.createResolver(arraysByDigest);
@@ -102,7 +107,8 @@ public final class ReadProtocol {
           maxInlineBytes,
           List.of(),
           fragment,
-          allowsSpill);
+          allowsSpill,
+          compactsText);
     }
   }
 
@@ -117,9 +123,27 @@ public final class ReadProtocol {
 
   public record Renewal(boolean isRetained) {}
 
-  public record CacheKeys(List<String> keys) {}
+  /**
+   * A lookup in the shared cache.
+   *
+   * @param claimId if not 0, there is one key. The caller claims a missing value for {@link
+   *     #CLAIM_DURATION}, or renews its claim. If another ID has the claim, the reply waits for it
+   *     to end, for at most {@link #CLAIM_WAIT}.
+   * @param releasesClaim whether the caller ends its claim without a value
+   */
+  public record CacheKeys(
+      List<String> keys, @Tag(Tag.FIRST_HINT) long claimId, boolean releasesClaim) {
+    public CacheKeys(List<String> keys) {
+      this(keys, 0, false);
+    }
+  }
 
-  public record CachedValues(Map<String, byte[]> values) {}
+  /** {@code isClaimed} tells a claiming caller that another one had the claim. */
+  public record CachedValues(Map<String, byte[]> values, @Tag(Tag.FIRST_HINT) boolean isClaimed) {
+    public CachedValues(Map<String, byte[]> values) {
+      this(values, false);
+    }
+  }
 
   /**
    * How busy a node is, as every reply reports it.
