@@ -3,6 +3,7 @@ package dev.skipline.engine.collect;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
+import dev.skipline.engine.vector.TextHashes;
 import dev.skipline.storage.io.LittleEndian;
 
 /**
@@ -92,8 +93,17 @@ public final class NumericText {
     return offset + length;
   }
 
+  /** Returns the {@link TextHashes#hashBytes} of the string of {@code packed}. */
+  public static long hashText(long packed) {
+    int length = getLength(packed);
+    long tail = toCharacters(packed);
+    return length < Long.BYTES
+        ? TextHashes.hashShortText(tail >>> Byte.SIZE >>> (Byte.SIZE * (7 - length)), length)
+        : TextHashes.hashEnds(toCharacters(packed >>> (4 * (length - Long.BYTES))), tail, length);
+  }
+
   /** Returns the characters of the low eight digits, the first one lowest. */
-  public static long toCharacters(long digits) {
+  private static long toCharacters(long digits) {
     return Long.reverseBytes(Long.expand(digits, 15 * LOW_BITS)) + DIGIT_BASE * LOW_BITS;
   }
 

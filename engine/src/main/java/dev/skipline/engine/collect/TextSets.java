@@ -37,8 +37,12 @@ final class TextSets implements GroupValues {
     }
     int count = text.size();
     packedValues = memory.growArray(packedValues, count);
-    if (packAll(text, packedValues)) {
+    if (NumericText.packRows(text, packedValues)) {
       numeric.addValues(groupIds, new LongVector(count, packedValues, text.nulls()));
+      return;
+    }
+    if (!hasNumericRow(count)) {
+      others.addValues(groupIds, text);
       return;
     }
     boolean[] numericNulls = new boolean[count];
@@ -52,17 +56,12 @@ final class TextSets implements GroupValues {
         groupIds, new TextVector(count, text.bytes(), text.starts(), text.ends(), otherNulls));
   }
 
-  /** Returns whether all rows are numeric. */
-  private static boolean packAll(TextVector text, long[] packed) {
-    byte[] bytes = text.bytes();
-    int[] starts = text.starts();
-    int[] ends = text.ends();
-    boolean areNumeric = true;
-    for (int row = 0, count = text.size(); row < count; row++) {
-      packed[row] = NumericText.packText(bytes, starts[row], ends[row]);
-      areNumeric &= packed[row] != NumericText.NOT_NUMERIC;
+  private boolean hasNumericRow(int count) {
+    int row = 0;
+    while (row < count && packedValues[row] == NumericText.NOT_NUMERIC) {
+      row++;
     }
-    return areNumeric;
+    return row < count;
   }
 
   @Override

@@ -1,9 +1,11 @@
 package dev.skipline.engine.group;
 
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.UnboxedDecimals;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.collect.NumericText;
 import dev.skipline.engine.vector.TextHashes;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
@@ -50,6 +52,15 @@ public final class KeyHashes {
       return buffer;
     }
     return ValueHashes.toWords(column, rowCount, buffer);
+  }
+
+  /** Like {@link #toWords}, for the strings that {@link NumericText} has packed. */
+  public static long[] hashPackedText(LongVector packed, long[] buffer) {
+    long[] values = packed.values();
+    for (int row = 0, count = packed.size(); row < count; row++) {
+      buffer[row] = NumericText.hashText(values[row]);
+    }
+    return ValueHashes.replaceNulls(buffer, packed, packed.size(), buffer);
   }
 
   private static long hashObject(@Nullable Object value) {

@@ -53,6 +53,11 @@ public final class KeyWords implements AutoCloseable {
         : values;
   }
 
+  /** Returns whether {@code NumericText} words are what {@link #encodeKey} gives for the key. */
+  public boolean acceptPackedText(int key) {
+    return hasWords(key) && requireNonNull(words[key]).acceptPackedText();
+  }
+
   /** Returns types in which all keys that were encoded so far can be aggregated. */
   List<DataType> listStoredTypes() {
     List<DataType> types = new ArrayList<>(keyTypes);

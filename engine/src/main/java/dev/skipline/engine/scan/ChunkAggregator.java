@@ -5,14 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.FilterTranslator;
-import dev.skipline.core.filter.LongDomain;
-import dev.skipline.core.type.DataType;
 import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.dense.DenseAggregator;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,9 +166,8 @@ final class ChunkAggregator {
       }
     }
     for (Member member : nullableMembers) {
-      DataType type = requireNonNull(member.input.findPlainColumn()).getType();
       addDomain(
-          rows, group, member, Domain.ofValues(type, Collections.singleton(null)).complement());
+          rows, group, member, requireNonNull(member.input.findPlainColumn()).getNonNullDomain());
     }
   }
 
@@ -180,7 +176,9 @@ final class ChunkAggregator {
     ColumnReader column = input.findPlainColumn();
     return column != null
             && !input.stateType().boxed()
-            && (Vectors.hasSortKeys(column.getType()) || input.countsValues())
+            && (Vectors.hasSortKeys(column.getType())
+                || input.countsValues()
+                || input.readsPackedText())
             && groups.isDense()
             && rowCount >= MIN_SEPARATED_ROWS
         ? column
@@ -197,7 +195,7 @@ final class ChunkAggregator {
           shared.group(),
           member,
           groupIds == null
-              ? LongDomain.NOT_NULL
+              ? requireNonNull(member.input.findPlainColumn()).getNonNullDomain()
               : ExtremeBounds.findImprovingValues(aggregator, member.input, groupIds));
     }
   }

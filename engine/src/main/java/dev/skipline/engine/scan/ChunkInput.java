@@ -54,6 +54,18 @@ record ChunkInput(
     return stateType.kind() == StateType.Kind.COUNT && !mergesStates;
   }
 
+  /**
+   * Whether the input ignores NULLs and duplicates, and its column has packed words but no codes.
+   */
+  boolean readsPackedText() {
+    ColumnReader column = findPlainColumn();
+    return column != null
+        && coded instanceof FirstOccurrences
+        && !mergesStates
+        && column.accessPages(0).getCodeCount() == 0
+        && column.accessPages(0).findPackedText() != null;
+  }
+
   Batch readValues(RowBlock block) {
     List<Vector> vectors = new ArrayList<>(values.size());
     for (ChunkExpression value : values) {

@@ -1,6 +1,7 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.Domain;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.DoubleVector;
@@ -17,6 +18,7 @@ import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /** Reads blocks of one column in a {@link ChunkReader}'s current chunk, and records the pages. */
@@ -53,6 +55,10 @@ final class ColumnReader implements ColumnChunk.RangeEstimator {
 
   DataType getType() {
     return column.type();
+  }
+
+  Domain getNonNullDomain() {
+    return Domain.ofValues(column.type(), Collections.singleton(null)).complement();
   }
 
   Segment getSegment() {

@@ -1,17 +1,14 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.TextSearch;
 import dev.skipline.core.regex.RequiredBytes;
 import dev.skipline.core.task.Cancellation;
-import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.encoding.PackedText;
 import dev.skipline.storage.encoding.PatternAutomaton;
 import dev.skipline.storage.encoding.TextPattern;
-import java.util.Collections;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +23,6 @@ final class EncodedSearch {
 
   private static final int MIN_AUTOMATON_ROW_COUNT = 2048;
   private static final int SKIPPED_ROWS_PER_CREDIT = 8;
-  private static final Domain NOT_NULL =
-      Domain.ofValues(DataType.TEXT, Collections.singleton(null)).complement();
 
   private final Expression predicate;
   private final ColumnReader column;
@@ -149,7 +144,8 @@ final class EncodedSearch {
     long pages = selection.getPages();
     ColumnChunk chunk = column.accessPages(pages);
     if (chunk.getNullCount() > 0) {
-      selection.retainPages(chunk.retainMatches(NOT_NULL, pages, selection.getBitmap()));
+      selection.retainPages(
+          chunk.retainMatches(column.getNonNullDomain(), pages, selection.getBitmap()));
     }
   }
 }

@@ -1,11 +1,17 @@
 package dev.skipline.engine.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
+import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.vector.Vectors;
+import java.util.Arrays;
 
 /** Turns the minimums or maximums so far into a filter on the values of later rows. */
 final class ExtremeBounds {
@@ -27,25 +33,49 @@ final class ExtremeBounds {
   }
 
   /** Returns a superset of the values that would change the extreme of one of {@code groupIds}. */
-  static LongDomain findImprovingValues(Aggregator aggregator, ChunkInput input, int[] groupIds) {
+  static Domain findImprovingValues(Aggregator aggregator, ChunkInput input, int[] groupIds) {
+    ColumnReader column = requireNonNull(input.findPlainColumn());
     int firstGroup = Ints.min(groupIds);
     int span = Ints.max(groupIds) - firstGroup + 1;
     if (span > MAX_GROUP_SPAN) {
-      return LongDomain.NOT_NULL;
+      return column.getNonNullDomain();
     }
     Vector extremes = aggregator.buildStates(input.index(), firstGroup, span).getFirst();
+    int[] rows = new int[groupIds.length];
+    for (int index = 0; index < rows.length; index++) {
+      rows[index] = groupIds[index] - firstGroup;
+      if (extremes.isNull(rows[index])) {
+        return column.getNonNullDomain();
+      }
+    }
+    boolean isMaximum = input.stateType().kind() == StateType.Kind.MAX;
+    return extremes instanceof TextVector text
+        ? findImprovingStrings(text, rows, isMaximum)
+        : findImprovingNumbers(extremes, rows, isMaximum);
+  }
+
+  private static Domain findImprovingStrings(TextVector extremes, int[] rows, boolean isMaximum) {
+    int weakest = rows[0];
+    for (int row : rows) {
+      weakest = (extremes.compareRows(row, weakest) < 0) == isMaximum ? row : weakest;
+    }
+    byte[] bound =
+        Arrays.copyOfRange(extremes.bytes(), extremes.starts()[weakest], extremes.ends()[weakest]);
+    return isMaximum
+        ? TextDomain.ofRange(TextDomain.getSuccessor(bound), null)
+        : TextDomain.ofRange(new byte[0], bound);
+  }
+
+  private static Domain findImprovingNumbers(Vector extremes, int[] rows, boolean isMaximum) {
     long[] keys = Vectors.toSortKeys(extremes);
     long least = Long.MAX_VALUE;
     long greatest = Long.MIN_VALUE;
-    for (int group : groupIds) {
-      if (extremes.isNull(group - firstGroup)) {
-        return LongDomain.NOT_NULL;
-      }
-      least = Math.min(least, keys[group - firstGroup]);
-      greatest = Math.max(greatest, keys[group - firstGroup]);
+    for (int row : rows) {
+      least = Math.min(least, keys[row]);
+      greatest = Math.max(greatest, keys[row]);
     }
     LongDomain irrelevant =
-        input.stateType().kind() == StateType.Kind.MAX
+        isMaximum
             ? LongDomain.ofRange(Long.MIN_VALUE, least)
             : LongDomain.ofRange(greatest, Long.MAX_VALUE);
     return irrelevant.complement().withNull(false);

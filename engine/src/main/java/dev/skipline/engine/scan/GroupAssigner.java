@@ -3,6 +3,7 @@ package dev.skipline.engine.scan;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.Aggregator;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -181,7 +182,11 @@ final class GroupAssigner {
     for (int key = 0; key < codedKeys.length; key++) {
       CodedValues coded = codedKeys[key];
       if (coded == null) {
-        vectors.add(keys.get(key).readTransient(block));
+        LongVector packed = keys.get(key).readNumericText(block);
+        vectors.add(
+            packed == null
+                ? keys.get(key).readTransient(block)
+                : aggregator.internPackedText(key, packed));
       } else {
         coded.readCodes(block, codes);
         vectors.add(coded.decodeCodes(codes, block.getCount()));

@@ -1,6 +1,7 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.KeyHashes;
@@ -87,6 +88,11 @@ final class KeyHasher {
     Key key = keys.get(index);
     int count = block.getCount();
     if (key.codedValues == null) {
+      LongVector packed = key.expression.readNumericText(block);
+      if (packed != null && (keyWords == null || keyWords.acceptPackedText(index))) {
+        encodedKeys.add(packed);
+        return KeyHashes.hashPackedText(packed, words);
+      }
       Vector values = key.expression.readTransient(block);
       if (keyWords != null) {
         KeyWords encoder = keyWords;

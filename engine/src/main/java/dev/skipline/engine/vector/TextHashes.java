@@ -37,14 +37,28 @@ public final class TextHashes {
   }
 
   private static long hashTwoWords(byte[] bytes, int first, int second, long seed) {
-    return foldProduct(
-        LittleEndian.getLong(bytes, first) ^ TEXT_SALT, LittleEndian.getLong(bytes, second) ^ seed);
+    return mixTwoWords(
+        LittleEndian.getLong(bytes, first), LittleEndian.getLong(bytes, second), seed);
+  }
+
+  private static long mixTwoWords(long first, long second, long seed) {
+    return foldProduct(first ^ TEXT_SALT, second ^ seed);
+  }
+
+  /** Hashes a string of 8 to 16 bytes by its first and its last eight, as little-endian words. */
+  public static long hashEnds(long head, long tail, int length) {
+    return mixTwoWords(tail, head, mixTwoWords(head, tail, length * MULTIPLIER));
+  }
+
+  /** Hashes a string of under 8 bytes, as a little-endian word. */
+  public static long hashShortText(long characters, int length) {
+    long word = characters + ((long) length << 56);
+    return foldProduct(foldProduct(word ^ TEXT_SALT, MULTIPLIER), MULTIPLIER);
   }
 
   private static long hashOtherLength(byte[] bytes, int offset, int length) {
     if (length < Long.BYTES) {
-      long word = LittleEndian.getPrefix(bytes, offset, offset + length) + ((long) length << 56);
-      return foldProduct(foldProduct(word ^ TEXT_SALT, MULTIPLIER), MULTIPLIER);
+      return hashShortText(LittleEndian.getPrefix(bytes, offset, offset + length), length);
     }
     long hash = length;
     int lastBlock = offset + length - 4 * Long.BYTES;
