@@ -13,11 +13,7 @@ public interface CodeMapper {
 
   /** Returns the mapper that replaces each code by its element of {@code table}. */
   static CodeMapper ofTable(int[] table) {
-    return (codes, count) -> {
-      for (int i = 0; i < count; i++) {
-        codes[i] = table[codes[i]];
-      }
-    };
+    return (codes, count) -> ArrayKernels.lookUpInts(codes, count, table);
   }
 
   default CodeMapper andThen(CodeMapper next) {
