@@ -6,7 +6,7 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.collect.NumericText;
-import dev.skipline.storage.encoding.CodeMapper;
+import dev.skipline.storage.encoding.ArrayKernels;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -45,7 +45,7 @@ final class NumericKeyIndex implements VectorList.Index {
   /** See {@link KeyIndex#findPositions}. */
   void findPositions(LongVector values, int[] positions) {
     words.findPositions(values, positions);
-    CodeMapper.ofTable(keyPositions).mapCodes(positions, values.size());
+    ArrayKernels.lookUpInts(positions, values.size(), keyPositions);
   }
 
   @Override

@@ -12,10 +12,14 @@ import dev.skipline.core.join.KeyLookup;
 import dev.skipline.core.join.KeySet;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.TestRows;
+import dev.skipline.engine.collect.NumericText;
+import dev.skipline.engine.group.KeyHashes;
 import dev.skipline.engine.plan.ScanOutput;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,6 +32,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -80,6 +85,42 @@ class EncodedTextTest extends ScanFixture {
     }
   }
 
+  /** Nodes partition and bound keys by hash, whether a chunk had them as words or as strings. */
+  @Test
+  void packedTextHasTheHashOfItsString() {
+    for (int length = 0; length <= NumericText.MAX_LENGTH; length++) {
+      List<String> texts = Arrays.asList(drawString("+,-./0123456789", length), null);
+      TextVector text = (TextVector) VectorBuilder.buildVector(DataType.TEXT, texts);
+      long[] words = new long[2];
+      assertThat(NumericText.packRows(text, words)).isTrue();
+      assertThat(KeyHashes.hashPackedText(new LongVector(2, words, text.nulls()), new long[2]))
+          .isEqualTo(KeyHashes.toWords(text, 2, new long[2]));
+    }
+  }
+
+  /** The first chunk has so many groups that the others are scattered. */
+  @Test
+  void manyKeysAreEqualInAllEncodings() throws IOException {
+    List<String> numbers =
+        Stream.generate(() -> "+" + drawString("0123456789", random.nextInt(9, 12)))
+            .limit(40_000)
+            .toList();
+    addSegment(List.of(createChunk(numbers, false)));
+    for (int distinctCount : new int[] {20, 1000, numbers.size()}) {
+      for (String other : Arrays.asList(null, "no number, and longer than a pattern".repeat(2))) {
+        List<String> texts = new ArrayList<>();
+        while (texts.size() < CHUNK_ROWS) {
+          texts.add(random.nextInt(50) == 0 ? other : numbers.get(random.nextInt(distinctCount)));
+        }
+        addSegment(List.of(createChunk(texts, false)));
+      }
+    }
+    checkGroups(TEXT, Expression.TRUE);
+    checkGroups(createCall("left", TEXT, 11), Expression.TRUE);
+    checkGroups(createCall("right", TEXT, 7), Expression.TRUE);
+    checkTextAggregates(TEXT, Expression.TRUE);
+  }
+
   private void checkGroups(Expression key, Expression predicate) {
     Map<Object, Long> counts = new HashMap<>();
     listValues(key, predicate).forEach(value -> counts.merge(value, 1L, Long::sum));
@@ -125,9 +166,9 @@ class EncodedTextTest extends ScanFixture {
   private List<Object> listValues(Expression expression, Expression predicate) {
     List<Object> selected = new ArrayList<>();
     for (Batch chunk : chunks) {
-      Vector values = ExpressionEvaluator.evaluate(expression, chunk::getColumn, CHUNK_ROWS);
-      Vector matches = ExpressionEvaluator.evaluate(predicate, chunk::getColumn, CHUNK_ROWS);
-      for (int row = 0; row < CHUNK_ROWS; row++) {
+      Vector values = ExpressionEvaluator.evaluate(expression, chunk::getColumn, chunk.rowCount());
+      Vector matches = ExpressionEvaluator.evaluate(predicate, chunk::getColumn, chunk.rowCount());
+      for (int row = 0; row < chunk.rowCount(); row++) {
         if (matches.getValue(row) instanceof Long isMatch && isMatch == 1) {
           selected.add(values.getValue(row));
         }
@@ -258,16 +299,22 @@ class EncodedTextTest extends ScanFixture {
       strings.add(generator.get());
       texts.add(random.nextInt(10) < List.of(0, 1, 6).get(chunk) ? null : strings.getLast());
     }
-    List<Long> numbers = random.longs(CHUNK_ROWS, 0, 1000).boxed().toList();
+    return createChunk(texts, chunk == 1);
+  }
+
+  /** If {@code isSparse}, few rows have a number below 300. */
+  private Batch createChunk(List<String> texts, boolean isSparse) {
+    int rowCount = texts.size();
+    List<Long> numbers = random.longs(rowCount, 0, 1000).boxed().toList();
     List<Long> sparseNumbers =
         numbers.stream().map(number -> number < 10 ? number : 300 + number % 700).toList();
     return new Batch(
-        CHUNK_ROWS,
+        rowCount,
         List.of(
-            VectorBuilder.buildVector(DataType.BIGINT, chunk == 1 ? sparseNumbers : numbers),
+            VectorBuilder.buildVector(DataType.BIGINT, isSparse ? sparseNumbers : numbers),
             VectorBuilder.buildVector(
-                DataType.INTEGER, random.longs(CHUNK_ROWS, 0, 3).boxed().toList()),
-            VectorBuilder.buildVector(DataType.DOUBLE, random.doubles(CHUNK_ROWS).boxed().toList()),
+                DataType.INTEGER, random.longs(rowCount, 0, 3).boxed().toList()),
+            VectorBuilder.buildVector(DataType.DOUBLE, random.doubles(rowCount).boxed().toList()),
             VectorBuilder.buildVector(DataType.TEXT, texts)));
   }
 

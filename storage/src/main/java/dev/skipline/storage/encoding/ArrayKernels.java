@@ -146,6 +146,13 @@ public final class ArrayKernels {
     }
   }
 
+  /** Replaces each of {@code indexes[0..count)} by its element of {@code table}. */
+  public static void lookUpInts(int[] indexes, int count, int[] table) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = table[indexes[i]];
+    }
+  }
+
   /** Writes {@code values[i] + addend} to {@code output[offset + i]}. */
   static void widenInts(int[] values, int count, long addend, long[] output, int offset) {
     for (int i = 0; i < count; i++) {
