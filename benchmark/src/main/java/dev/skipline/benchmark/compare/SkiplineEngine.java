@@ -48,6 +48,16 @@ final class SkiplineEngine implements Engine {
             clientCount,
             List.of("skipline.cache = off", "statement_timeout = '2min'"),
             TIMEOUT);
+    disableLearning();
+  }
+
+  /** A learned rollup or index would answer a repeated query that the peers must scan. */
+  private void disableLearning() throws SQLException, InterruptedException {
+    // A baseline release may predate learning.
+    String settingsQuery = "SELECT 1 FROM pg_catalog.pg_class WHERE relname = 'learning_settings'";
+    if (!uncachedConnections.executeSql(settingsQuery).isEmpty()) {
+      uncachedConnections.executeSql("ALTER SYSTEM SET skipline.learning = off");
+    }
   }
 
   @Override
