@@ -372,6 +372,28 @@ class LearningTest {
   }
 
   @Test
+  void banStopsRunningBuild() throws Exception {
+    // The rows that the queries filter out would take the build about an hour.
+    waitUntilChosen(
+        "SELECT kind, sum(length(replace(repeat(device, 1 + 50000 * site), '1', 'ab'))) FROM events WHERE site = 0 AND kind <> 'k%d' GROUP BY 1",
+        "rollup");
+    String name = Iterables.getOnlyElement(listProjections("name"));
+    // The build has begun by the time that a later choice is made.
+    waitUntilChosen(COVERED_LOOKUP, "index");
+    cluster.executeSql("ALTER TABLE events ALTER LEARNED ROLLUP " + name + " SET BANNED");
+    waitUntilLearned(List.of(COVERED_LOOKUP));
+  }
+
+  private void waitUntilChosen(String template, String kind) throws Exception {
+    waitUntil(
+        "the advisor has chosen the " + kind,
+        () -> {
+          explainQuery(template.formatted(random.nextInt(6)));
+          return listProjections("kind").contains(kind);
+        });
+  }
+
+  @Test
   void operatorPinsBansAndTurnsOffLearning() throws Exception {
     waitUntilLearned(List.of(PLAIN_ROLLUP));
     String alterSql =

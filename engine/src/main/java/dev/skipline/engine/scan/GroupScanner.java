@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.disk.DiskAccount;
@@ -42,6 +43,11 @@ public final class GroupScanner implements AutoCloseable {
     this.consumer = consumer;
     context = new ScanContext(true, memory, DiskAccount.getCurrent());
     reader = new ChunkReader(context);
+  }
+
+  /** Returns what ends {@link #addSegment} within a chunk. */
+  public Cancellation getCancellation() {
+    return context.getCancellation();
   }
 
   /** Adds the rows that pass {@code filter}. It calls {@code beforeChunk}, which may throw. */

@@ -34,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -56,6 +57,7 @@ final class LearnedBuilder {
   private static final double SMALL_LOAD_SHARE = 1.0 / 16;
 
   private static final Duration LOST_FILE_CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration TARGET_CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_RETRY_DOUBLINGS = 8;
 
@@ -250,14 +252,13 @@ final class LearnedBuilder {
     RewritePlan plan = new RewritePlan();
     tasks.forEach(
         task -> plan.derivePart(task.target.projectionId, task.sources, task.loadNumbers));
+    QueryContext stepContext = new QueryContext(false, false, context.getMemory());
+    CompletableFuture<Boolean> stepEnd = new CompletableFuture<>();
+    Thread.startVirtualThread(() -> watchStep(tableId, tasks, stepContext, stepEnd));
     try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
-      List<Part> parts = plan.buildParts(job, state, context);
+      List<Part> parts = plan.buildParts(job, state, stepContext);
       // A projection that was dropped or banned meanwhile must not fail the others.
-      Table current = catalog.getCachedState().getTable(tableId);
-      Predicate<Part> isAccepted =
-          part ->
-              current.learnedProjections().stream()
-                  .anyMatch(learned -> learned.id() == part.projectionId() && !learned.isBanned());
+      Predicate<Part> isAccepted = part -> acceptsParts(tableId, part.projectionId());
       job.commitWrite(
           Commit.of(
                   job.getWriteId(),
@@ -265,7 +266,7 @@ final class LearnedBuilder {
                   removedParts.stream().filter(isAccepted).toList(),
                   parts.stream().filter(isAccepted).toList())
               .withRowRevisions(state),
-          context);
+          stepContext);
       LOGGER.info(
           "Removed {} learned parts of table {} and built {}, with {} rows from {}, in {} ms",
           removedParts.size(),
@@ -279,6 +280,8 @@ final class LearnedBuilder {
         tasks.forEach(task -> recordFailure(task.target));
       }
       throw failure;
+    } finally {
+      stepEnd.complete(true);
     }
     tasks.forEach(task -> failures.invalidate(task.target));
     recentBuilds.put(tableId, true);
@@ -291,6 +294,34 @@ final class LearnedBuilder {
                     projectionId,
                     LearnedProjection.Mode.BANNED,
                     error.state().getCode())));
+  }
+
+  private boolean acceptsParts(long tableId, int projectionId) {
+    CatalogState state = catalog.getCachedState();
+    Table table = state.findTable(tableId);
+    LearnedProjection learned = table == null ? null : table.findLearnedProjection(projectionId);
+    return state.isLearning() && learned != null && !learned.isBanned();
+  }
+
+  /**
+   * Cancels a step once a target accepts no parts, or the term ends. An expression can be far
+   * costlier on the rows that its queries filter out, so a step can take any time.
+   */
+  private void watchStep(
+      long tableId, List<Task> tasks, QueryContext stepContext, CompletableFuture<Boolean> end) {
+    try {
+      while (!context.awaitResult(
+          end.copy()
+              .completeOnTimeout(false, TARGET_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))) {
+        if (!tasks.stream().allMatch(task -> acceptsParts(tableId, task.target.projectionId))) {
+          throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "a learned rollup or index was dropped or banned during its build");
+        }
+      }
+    } catch (SqlException reason) {
+      stepContext.cancel(reason);
+    }
   }
 
   private void recordFailure(Target target) {

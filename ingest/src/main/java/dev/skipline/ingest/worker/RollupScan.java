@@ -67,6 +67,7 @@ final class RollupScan {
                   MAX_GROUP_BYTES,
                   memory,
                   groups -> writeGroups(derivation, groups))) {
+        session.getCancellation().addListener(scanner.getCancellation()::cancel);
         for (SegmentRows source : rows.segments()) {
           try (Segment segment = store.openSegment(source.file().id())) {
             scanner.addSegment(segment, createFilter(source.loadNumbers()), session::checkOpen);

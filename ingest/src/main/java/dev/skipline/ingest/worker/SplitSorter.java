@@ -280,8 +280,13 @@ final class SplitSorter {
         if (layout.rollup() == null) {
           writeRun(layout, source, days);
         } else {
-          RollupAggregation.aggregateRows(
-              layout, schema, source, groups -> writeRun(layout, groups, days));
+          session
+              .getCancellation()
+              .callBound(() -> {
+                RollupAggregation.aggregateRows(
+                    layout, schema, source, groups -> writeRun(layout, groups, days));
+                return null;
+              });
         }
       } catch (RollupAggregation.EvaluationException failure) {
         addError(projectionId, failure.getError());

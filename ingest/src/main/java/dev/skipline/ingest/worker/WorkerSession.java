@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.task.Cancellation;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -28,7 +29,7 @@ final class WorkerSession implements AutoCloseable {
   private final Map<Long, Run> runs = new ConcurrentHashMap<>();
   private final Map<Integer, Map<Long, BlockChecksums>> uploadsBySplit = new ConcurrentHashMap<>();
   private volatile long renewalNanos = System.nanoTime();
-  private volatile boolean isClosed;
+  private final Cancellation cancellation = new Cancellation();
 
   // Guarded by this.
   private final Queue<RunFile> idleRunFiles = new ArrayDeque<>();
@@ -58,9 +59,14 @@ final class WorkerSession implements AutoCloseable {
 
   /** Ends the calling task if the write has been aborted. */
   void checkOpen() {
-    if (isClosed) {
+    if (cancellation.isCanceled()) {
       throw createMissingError();
     }
+  }
+
+  /** Returns what ends the evaluation of a task's expressions once the session closes. */
+  Cancellation getCancellation() {
+    return cancellation;
   }
 
   /** Work on a session's files. */
@@ -72,7 +78,7 @@ final class WorkerSession implements AutoCloseable {
   <T> T runTask(Task<T> task) throws IOException {
     try {
       return task.run(this);
-    } catch (IllegalStateException | IOException failure) {
+    } catch (IllegalStateException | IOException | SqlException failure) {
       checkOpen();
       throw failure;
     }
@@ -133,7 +139,7 @@ final class WorkerSession implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    isClosed = true;
+    cancellation.cancel(new SqlException(SqlState.QUERY_CANCELED, "the write has ended"));
     arena.close();
     try {
       // After the rename, a task that is still running cannot add a file.
