@@ -47,10 +47,21 @@ slices of its own. These runs have no spool. A loss during the statement repeats
 later one fails the transaction. Their order is arbitrary, so the digest is random, and a retry is always `23505`.
 
 `sum(bigint)` has the type `numeric` without a scale, which no column can store. Choosing a scale such as 16 would
-round silently, and refusing every sum would refuse most reports. `NumericScales` bounds the scale from the plan,
-and only quotients and averages are refused.
+round silently, and refusing every sum would refuse most reports. `NumericScales` bounds the scale from the plan.
+Quotients and averages have no bound, and were at first refused. Measuring them with a second run of the query is
+wrong if it has ties or `random()`, so the broker spills the one result and creates the table after its last row.
 
 The differential test found that an INSERT without rows left a load without an input, which failed at its commit.
+
+## What a tester (a model) found
+
+| Fault | Repair | Rejected |
+|---|---|---|
+| `INSERT INTO archive TABLE queue; TRUNCATE queue` lost 19 of 59 concurrently inserted rows, since TRUNCATE checked only its own snapshot. | A step that discards a copied table checks the load version of the first copy. | Telling users to pause their loads. `LOCK TABLE`, PostgreSQL's remedy, is refused. |
+| Two such moves both committed, and doubled the rows. PostgreSQL reports a deadlock. The first repair missed this. | The step also checks the row count. With no later load, an equal count means equal rows. | Raising the epoch at TRUNCATE, which would fail every staged load of the table. |
+| After a broker was paused for 25 s, its temporary tables were dropped with `40001`. The retry of `TRUNCATE t` emptied the permanent table that `t` had hidden. | The session ends. | An error until `DISCARD TEMP`, which leaves a broken connection in a pool. |
+
+`TransactionClient` of the fault tests runs these moves, and reported the first fault in a 25 s run without any fault.
 
 ## Measurements
 

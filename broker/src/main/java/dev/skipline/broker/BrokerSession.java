@@ -13,9 +13,9 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
+import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +59,8 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
-  public void recordCopy(Set<Long> tableIds, long loadVersion) {
-    catalog.recordCopy(tableIds, loadVersion);
+  public void recordCopy(Table table, long loadVersion) {
+    catalog.recordCopy(table, loadVersion);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.skipline.catalog;
 
+import static dev.skipline.catalog.state.TransactionRules.countRows;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.catalog.state.CatalogCommand;
@@ -39,15 +40,15 @@ public final class SessionCatalog implements Catalog {
 
   private record View(CatalogState base, CatalogState state) {}
 
+  /** A table as the transaction first stored rows from it, after {@code stepCount} steps. */
+  private record Copy(int stepCount, long loadVersion, long rowCount) {}
+
   private final CatalogClient client;
   private final Consumer<SqlException> terminateSession;
 
   // Guarded by this.
   private final List<TransactionStep> steps = new ArrayList<>();
-
-  /** By table ID, the load version at which the transaction first stored rows from that table. */
-  private final Map<Long, Long> copyVersions = new HashMap<>();
-
+  private final Map<Long, Copy> copiesByTable = new HashMap<>();
   private TemporaryTables temporaryTables = TemporaryTables.EMPTY;
   private @Nullable View view;
 
@@ -78,13 +79,28 @@ public final class SessionCatalog implements Catalog {
     }
   }
 
-  /** Keeps later steps from discarding the loads of {@code tableIds} that a copy of them lacks. */
-  public synchronized void recordCopy(Set<Long> tableIds, long loadVersion) {
-    tableIds.forEach(tableId -> copyVersions.putIfAbsent(tableId, loadVersion));
+  /** Lets a later step discard {@code table} only if no other transaction changes its rows. */
+  public synchronized void recordCopy(Table table, long loadVersion) {
+    copiesByTable.putIfAbsent(
+        table.schema().id(), new Copy(steps.size(), loadVersion, countRows(table)));
   }
 
-  private synchronized long getCopyVersion(long tableId) {
-    return copyVersions.getOrDefault(tableId, Long.MAX_VALUE);
+  /**
+   * A move of rows would lose a load that its copy lacks, and would double the rows that another
+   * transaction has moved meanwhile.
+   */
+  private synchronized CatalogCommand.CheckTable createDiscardCheck(
+      TableSchema table, long loadVersion) {
+    Copy copy = copiesByTable.get(table.id());
+    if (copy == null) {
+      return new CatalogCommand.CheckTable(table.id(), table.epoch(), loadVersion, null);
+    }
+    CatalogState base = client.getCachedState();
+    long ownRowCountChange =
+        countRows(applySteps(base).getTable(table.id()))
+            - countRows(replaySteps(base, copy.stepCount).getTable(table.id()));
+    return new CatalogCommand.CheckTable(
+        table.id(), table.epoch(), copy.loadVersion, copy.rowCount + ownRowCountChange);
   }
 
   private boolean isStaging() {
@@ -142,12 +158,12 @@ public final class SessionCatalog implements Catalog {
       return base;
     }
     if (view == null || view.base.position() != base.position()) {
-      view = new View(base, replaySteps(base));
+      view = new View(base, replaySteps(base, steps.size()));
     }
     return view.state;
   }
 
-  private CatalogState replaySteps(CatalogState base) {
+  private CatalogState replaySteps(CatalogState base, int stepCount) {
     if (temporaryTables.hasExpiredWrite(base)) {
       // Without the tables, their names would denote the permanent tables that they hide.
       SqlException reason =
@@ -159,7 +175,7 @@ public final class SessionCatalog implements Catalog {
     }
     CatalogState state = temporaryTables.addToState(base);
     try {
-      for (TransactionStep step : steps) {
+      for (TransactionStep step : steps.subList(0, stepCount)) {
         state = step.applyToState(state);
       }
     } catch (SqlException rejection) {
@@ -196,7 +212,7 @@ public final class SessionCatalog implements Catalog {
       addStep(
           new TransactionStep(
               TransactionStep.createChecks(
-                  before, trial.state(), tableId -> Math.min(loadVersion, getCopyVersion(tableId))),
+                  change, before, trial.state(), table -> createDiscardCheck(table, loadVersion)),
               reserveIds(command, trial),
               authorizations,
               isTemporary,
@@ -362,7 +378,7 @@ public final class SessionCatalog implements Catalog {
     Set<Long> writeIds = collectWriteIds(steps);
     writeIds.addAll(temporaryTables.writeIds());
     steps.clear();
-    copyVersions.clear();
+    copiesByTable.clear();
     temporaryTables = remainingTables;
     view = null;
     writeIds.forEach(this::abortWrite);
@@ -370,9 +386,7 @@ public final class SessionCatalog implements Catalog {
 
   /** Discards all but the first {@code stepCount} steps. */
   public synchronized void rollBackSteps(int stepCount) {
-    if (stepCount == 0) {
-      copyVersions.clear();
-    }
+    copiesByTable.values().removeIf(copy -> copy.stepCount >= stepCount);
     List<TransactionStep> discarded =
         steps.subList(Math.min(stepCount, steps.size()), steps.size());
     if (!discarded.isEmpty()) {

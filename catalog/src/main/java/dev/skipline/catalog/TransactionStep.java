@@ -8,13 +8,13 @@ import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
-import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
+import java.util.function.Function;
 
 /**
  * An uncommitted change of a session.
@@ -40,32 +40,36 @@ record TransactionStep(
   }
 
   /**
-   * Returns the preconditions of the definition that leads from {@code before} to {@code after}.
+   * Returns the preconditions of {@code change}, which leads from {@code before} to {@code after}.
    * Later steps rely on its column IDs.
    *
-   * @param getLoadVersion maps a table ID to the version of the last load that may be discarded
+   * @param createDiscardCheck returns the precondition for a table that loses data
    */
   static List<CatalogCommand> createChecks(
-      CatalogState before, CatalogState after, LongUnaryOperator getLoadVersion) {
+      SchemaChange change,
+      CatalogState before,
+      CatalogState after,
+      Function<TableSchema, CatalogCommand.CheckTable> createDiscardCheck) {
     List<CatalogCommand> checks = new ArrayList<>();
     for (TableSchema table : listChangedTables(before, after)) {
       Table changed = after.findTable(table.id());
       boolean discardsData =
           changed == null
-              || countRows(changed) < countRows(before.getTable(table.id()))
+              || isTruncation(change)
               || !Lists.transform(changed.schema().columns(), Column::id)
                   .containsAll(Lists.transform(table.columns(), Column::id));
       checks.add(
-          new CatalogCommand.CheckTable(
-              table.id(),
-              table.epoch(),
-              discardsData ? getLoadVersion.applyAsLong(table.id()) : null));
+          discardsData
+              ? createDiscardCheck.apply(table)
+              : new CatalogCommand.CheckTable(table.id(), table.epoch(), null, null));
     }
     return checks;
   }
 
-  private static long countRows(Table table) {
-    return table.getParts(Projection.BASE_ID).getRowCount();
+  private static boolean isTruncation(SchemaChange change) {
+    return change instanceof SchemaChange.ChangeAll(var changes)
+        ? changes.stream().anyMatch(TransactionStep::isTruncation)
+        : change instanceof SchemaChange.TruncateTable;
   }
 
   /** Returns the commands of this step, with {@code finalCommand} in place of its own. */

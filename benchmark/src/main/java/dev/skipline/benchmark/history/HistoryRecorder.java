@@ -23,6 +23,7 @@ import java.util.function.Function;
 public final class HistoryRecorder {
   private static final int READER_COUNT = 12;
   private static final int WRITER_COUNT = 2;
+  private static final int MOVER_COUNT = 2;
   private static final int MAX_WRITE_PAUSE_MILLIS = 1200;
   private static final int SCHEMA_CHANGE_PAUSE_MILLIS = 8000;
   private static final int BULK_REPLACEMENT_PAUSE_MILLIS = 20_000;
@@ -79,7 +80,8 @@ public final class HistoryRecorder {
     tasks.addAll(List.of(extraClients));
     tasks.add(this::runExchanges);
     tasks.add(index -> transactions.runInserts(createRandom(index)));
-    tasks.add(index -> transactions.runMoves(createRandom(index)));
+    tasks.addAll(
+        Collections.nCopies(MOVER_COUNT, index -> transactions.runMoves(createRandom(index))));
     Workers.runTasks(
         tasks.size(),
         tasks.size(),

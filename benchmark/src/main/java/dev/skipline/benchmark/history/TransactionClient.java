@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class TransactionClient {
   private static final int MAX_PAUSE_MILLIS = 2000;
 
-  /** Lets some inserts commit between the copy of the queue and its truncation. */
+  /** Lets some inserts and other moves commit between the copy of the queue and its truncation. */
   private static final int COPY_PAUSE_MILLIS = 200;
 
   private static final String CREATE_SUMMARY =
@@ -67,7 +67,7 @@ final class TransactionClient {
 
   void runMoves(SplittableRandom random) throws IOException, InterruptedException {
     WritingClient client = new WritingClient(context, random);
-    while (context.continueAfter(random.nextInt(2 * MAX_PAUSE_MILLIS))) {
+    while (context.continueAfter(random.nextInt(4 * MAX_PAUSE_MILLIS))) {
       client.sendRequest("move rows", false, this::moveRows);
       client.sendRequest("check moved rows", false, this::checkTables);
     }

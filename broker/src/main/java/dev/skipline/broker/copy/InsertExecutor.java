@@ -23,6 +23,7 @@ import dev.skipline.sql.SqlStatement;
 import dev.skipline.sql.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -74,9 +75,10 @@ public record InsertExecutor(
   }
 
   private void recordCopy(Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
-    statement
-        .getDatabase()
-        .recordCopy(processor.collectReadTableIds(binder, parameters), statement.getLoadVersion());
+    Set<Long> tableIds = processor.collectReadTableIds(binder, parameters);
+    processor.getSnapshot().getTables().values().stream()
+        .filter(table -> tableIds.contains(table.schema().id()))
+        .forEach(table -> statement.getDatabase().recordCopy(table, statement.getLoadVersion()));
   }
 
   private long appendQueryRows(

@@ -291,7 +291,7 @@ final class InMemoryDatabase implements SessionDatabase {
   }
 
   @Override
-  public void recordCopy(Set<Long> tableIds, long loadVersion) {
+  public void recordCopy(Table table, long loadVersion) {
     throw new UnsupportedOperationException("recordCopy");
   }
 

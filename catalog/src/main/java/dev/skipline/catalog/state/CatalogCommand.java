@@ -216,10 +216,12 @@ public sealed interface CatalogCommand
       implements CatalogCommand {}
 
   /**
-   * A precondition of the next step of a transaction: the table has {@code schemaEpoch}, and no
-   * load that was committed or restored after {@code loadVersion}, if that is not null.
+   * A precondition of the next step of a transaction: the table has {@code schemaEpoch}, no load
+   * that was committed or restored after {@code loadVersion}, and {@code rowCount} rows. A null
+   * component is not checked.
    */
   @Tag(104)
-  record CheckTable(long tableId, long schemaEpoch, @Nullable Long loadVersion)
+  record CheckTable(
+      long tableId, long schemaEpoch, @Nullable Long loadVersion, @Nullable Long rowCount)
       implements CatalogCommand {}
 }

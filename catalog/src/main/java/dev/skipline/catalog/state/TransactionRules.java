@@ -2,6 +2,7 @@ package dev.skipline.catalog.state;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Table;
 import java.util.Collection;
@@ -86,6 +87,16 @@ public final class TransactionRules {
     if (check.loadVersion() != null) {
       checkNoNewLoad(state, schema, check.loadVersion());
     }
+    if (check.rowCount() != null && check.rowCount() != countRows(state.getTable(schema.id()))) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "rows of table \"%s\" were removed after this transaction copied the table",
+          schema.name());
+    }
+  }
+
+  public static long countRows(Table table) {
+    return table.getParts(Projection.BASE_ID).getRowCount();
   }
 
   /** Throws if another transaction has committed or restored a load after {@code loadVersion}. */

@@ -366,6 +366,39 @@ class WriteTest {
   }
 
   @Test
+  void concurrentMovesNeverDoubleRows() throws SQLException {
+    executeSql(admin, "CREATE TABLE queued (id int); CREATE TABLE dequeued (id int)");
+    String copy = "INSERT INTO dequeued TABLE queued;";
+    String truncate = "TRUNCATE queued;";
+    for (List<String> parts : List.of(List.of(copy, truncate), List.of(copy + truncate, ""))) {
+      executeSql(other, "INSERT INTO queued VALUES (1)");
+      executeSql(admin, "BEGIN;" + parts.getFirst());
+      executeSql(other, copy + truncate);
+      assertFails(admin, "40001", parts.getLast() + "COMMIT");
+      executeSql(admin, "ROLLBACK");
+    }
+    // The transaction's own changes of the table are no conflict.
+    String insert = "INSERT INTO queued VALUES (2);";
+    executeSql(other, insert);
+    executeSql(
+        admin,
+        "BEGIN; SAVEPOINT s;"
+            + insert
+            + copy
+            + "ROLLBACK TO s;"
+            + insert
+            + copy
+            + insert
+            + truncate
+            + insert
+            + copy
+            + truncate
+            + "COMMIT");
+    assertThat(queryRows(admin, "TABLE dequeued"))
+        .containsExactlyInAnyOrder("1", "1", "2", "2", "2");
+  }
+
+  @Test
   void expiredTemporaryTableEndsItsSession() throws Exception {
     executeSql(admin, "CREATE TABLE hidden AS SELECT 1 AS id");
     executeSql(other, "CREATE TEMP TABLE hidden AS SELECT 2 AS id");

@@ -1,8 +1,8 @@
 package dev.skipline.planner.database;
 
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.part.Table;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +24,10 @@ public interface SessionDatabase extends Database {
    */
   void stageChanges(long loadVersion, Runnable action);
 
-  /** Makes the transaction fail if it goes on to discard a later load of one of the tables. */
-  void recordCopy(Set<Long> tableIds, long loadVersion);
+  /**
+   * Makes the transaction fail if it goes on to discard {@code table} with other rows than these.
+   */
+  void recordCopy(Table table, long loadVersion);
 
   int getStagedCount();
 
