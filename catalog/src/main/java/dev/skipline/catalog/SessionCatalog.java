@@ -190,6 +190,17 @@ public final class SessionCatalog implements Catalog {
       client.changeSchema(change, authorizations);
       return;
     }
+    try {
+      applyDefinition(change, authorizations);
+    } catch (SqlException rejection) {
+      // The statement's snapshot had the table, so another transaction has dropped it.
+      throw isStaging() && rejection.getState() == SqlState.UNDEFINED_TABLE
+          ? TransactionRules.convertRejection(rejection)
+          : rejection;
+    }
+  }
+
+  private void applyDefinition(SchemaChange change, List<Authorization> authorizations) {
     CatalogState before = getCachedState();
     DefinitionLimits.checkChange(before, change);
     CatalogCommand command = new CatalogCommand.ChangeSchema(change);

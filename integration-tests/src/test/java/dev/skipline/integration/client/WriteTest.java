@@ -223,6 +223,11 @@ class WriteTest {
     executeSql(other, "ALTER TABLE contested ADD theirs int");
     assertFails(admin, "40001", "COMMIT");
     assertThat(queryRows(admin, "SELECT id, theirs IS NULL FROM contested")).containsExactly("2|t");
+
+    executeSql(admin, "BEGIN; DROP TABLE contested");
+    executeSql(other, "DROP TABLE contested; CREATE TABLE contested (id int)");
+    queryRows(other, "TABLE contested");
+    assertFails(admin, "40001", "CREATE TABLE contested (id int)");
   }
 
   @Test
