@@ -89,3 +89,8 @@ Medians of 300 alternating queries:
 | One load, at the same time | 1 | 29,765 | 1.66 ms | 1.28 ms |
 
 The 10,000 load records stay in the catalog.
+
+A single-row INSERT took 20 to 24 ms once the JVMs were warm and its four cores ran nothing else (four storage nodes, six
+medians of 100), and 49 ms on a busier machine with newly started JVMs. It waits for two catalog entries in sequence, one that begins the write and
+one that commits it. Each takes about 5 ms, as an `ALTER USER` did, although an fsync took 0.06 ms. The other 10 ms, which
+include sorting, building and replicating the part, were not profiled.
