@@ -227,6 +227,7 @@ final class CompatibilityData {
     loadRows(cluster, 0);
     writeCalls(cluster);
     CompatibilityUploads.writeUploadAndLogout(cluster, 0);
+    CompatibilityChanges.writeSchema(cluster, CompatibilityChanges.SNAPSHOT_SCHEMA);
     try (Connection connection = cluster.connect()) {
       for (int entry = 0; entry < ENTRIES_PER_CATALOG_SNAPSHOT; entry++) {
         TestCluster.executeSql(connection, "ALTER TABLE events SET (retention_days = 0)");
@@ -237,6 +238,7 @@ final class CompatibilityData {
     loadRows(cluster, 1);
     loadRows(cluster, 2);
     CompatibilityUploads.writeUploadAndLogout(cluster, 2);
+    CompatibilityChanges.writeSchema(cluster, CompatibilityChanges.LOG_SCHEMA);
     cluster.executeSql(
         """
         ALTER TABLE events DROP LOAD 'load-2';

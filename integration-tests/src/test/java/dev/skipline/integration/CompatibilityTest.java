@@ -31,7 +31,7 @@ class CompatibilityTest {
     "0.1.0.tar.zst, 1, 5",
     "protocol-2.tar.zst, 2, 5",
     "protocol-4.tar.zst, 4, 6",
-    "protocol-5.tar.zst, 5, 8"
+    "protocol-5.tar.zst, 5, 14"
   })
   void opensArchivedDataDirectory(String archiveName, int protocolVersion, String loadVersion)
       throws Exception {
@@ -63,6 +63,7 @@ class CompatibilityTest {
       if (protocolVersion >= 5) {
         expectedNames.add("uploads");
         CompatibilityUploads.assertFilesAreRecognized(cluster);
+        CompatibilityChanges.assertSchemas(cluster);
       }
       assertThat(
               cluster.queryRows(
@@ -101,6 +102,10 @@ class CompatibilityTest {
             "RESTORE REMOVAL "
                 + cluster.queryRows("SELECT removal_id" + ARCHIVED_REMOVAL).getFirst());
         assertEvents(cluster, 1, 2, 3);
+      }
+      if (protocolVersion >= 5) {
+        CompatibilityChanges.assertSchemas(cluster);
+        CompatibilityChanges.assertRemovalsAreRestorable(cluster);
       }
     }
   }

@@ -60,6 +60,9 @@ final class DefinitionParser {
       }
       return new SqlStatement.AlterSystem(name, OptionParser.parseValue(tokens));
     }
+    if (tokens.accept("schema")) {
+      return namespaces.parseAlterSchema();
+    }
     RelationKind kind = namespaces.acceptRelationKind();
     if (kind == null) {
       throw tokens.createUnsupportedError("ALTER ");
@@ -75,11 +78,11 @@ final class DefinitionParser {
       throw tokens.createUnsupportedError(
           "ALTER " + Ascii.toUpperCase(kind.getSqlName()) + " ... ");
     }
-    SqlStatement statement = new SqlStatement.AlterTable(table, ifExists, parseTableAction());
-    if (tokens.isAt(",")) {
-      throw SqlErrors.createUnsupportedError("ALTER TABLE with more than one action");
-    }
-    return statement;
+    List<SqlStatement.TableAction> actions = tokens.readList(this::parseTableAction);
+    return new SqlStatement.AlterTable(
+        table,
+        ifExists,
+        actions.size() == 1 ? actions.getFirst() : new SqlStatement.TableActions(actions));
   }
 
   SqlStatement parseDrop() {

@@ -49,6 +49,14 @@ final class NamespaceParser {
     return new SqlStatement.CreateSchema(name, ifNotExists);
   }
 
+  SqlStatement parseAlterSchema() {
+    String name = tokens.readIdentifier();
+    if (!tokens.accept("rename", "to")) {
+      throw tokens.createUnsupportedError("ALTER SCHEMA ... ");
+    }
+    return new SqlStatement.RenameSchema(name, tokens.readIdentifier());
+  }
+
   SqlStatement parseDropSchemas() {
     return new SqlStatement.DropSchemas(
         tokens.accept("if", "exists"), tokens.readList(tokens::readIdentifier), parseCascade());

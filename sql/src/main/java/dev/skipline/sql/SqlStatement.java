@@ -106,6 +106,8 @@ public sealed interface SqlStatement
   record DropSchemas(boolean ifExists, List<String> names, boolean cascades)
       implements Definition {}
 
+  record RenameSchema(String name, String newName) implements Definition {}
+
   record CommentOnSchema(String name, @Nullable String comment) implements Definition {}
 
   record CommentOnRelation(RelationKind kind, RelationName name, @Nullable String comment)
@@ -133,6 +135,9 @@ public sealed interface SqlStatement
 
   /** What ALTER TABLE does. */
   sealed interface TableAction {}
+
+  /** Several actions, which apply in order and together. */
+  record TableActions(List<TableAction> actions) implements TableAction {}
 
   record AddColumn(boolean ifNotExists, ColumnDefinition column) implements TableAction {}
 

@@ -23,12 +23,15 @@ record AddColumnTask(SqlStatement.AddColumn action) implements TableActionTask {
             column.name(),
             TableDefinitions.getStoredType(column),
             TableDefinitions.findFractionDigits(column));
+    if (!action.ifNotExists()) {
+      return context.prepareChange(change);
+    }
     return query -> {
       try {
         context.database().changeSchema(change, query);
       } catch (SqlException failure) {
         // The catalog decides IF NOT EXISTS, because another session may add the column first.
-        if (!action.ifNotExists() || failure.getState() != SqlState.DUPLICATE_COLUMN) {
+        if (failure.getState() != SqlState.DUPLICATE_COLUMN) {
           throw failure;
         }
       }

@@ -15,18 +15,19 @@ record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTa
     if (statement.ifExists() && context.processor().findRelation(statement.table()) == null) {
       return PendingDefinition.NONE;
     }
-    return createActionTask()
+    return createActionTask(statement.action())
         .resolveChange(context.processor().getTable(statement.table()), context);
   }
 
-  private TableActionTask createActionTask() {
-    return switch (statement.action()) {
+  static TableActionTask createActionTask(SqlStatement.TableAction action) {
+    return switch (action) {
       case SqlStatement.AddColumn add -> new AddColumnTask(add);
       case SqlStatement.AlterColumnType alter -> new AlterColumnTypeTask(alter);
       case SqlStatement.DiscardLostFiles _ -> new DiscardLostFilesTask();
       case SqlStatement.DropColumn drop -> new DropColumnTask(drop);
       case SqlStatement.DropLoad drop -> new DropLoadTask(drop);
       case SqlStatement.SetOptions set -> new SetOptionsTask(set);
+      case SqlStatement.TableActions(var actions) -> new TableActionsTask(actions);
     };
   }
 }

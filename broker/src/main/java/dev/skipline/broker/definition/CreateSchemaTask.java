@@ -15,7 +15,12 @@ record CreateSchemaTask(SqlStatement.CreateSchema statement) implements Definiti
 
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
-    String name = statement.name();
+    checkNewName(statement.name());
+    return context.prepareNamespaceChange(
+        new SchemaChange.CreateSchema(statement.name(), statement.ifNotExists()));
+  }
+
+  static void checkNewName(String name) {
     if (name.startsWith("pg_")) {
       throw SqlException.of(
           SqlState.RESERVED_NAME, "schema name \"%s\" has the reserved prefix pg_", name);
@@ -23,7 +28,5 @@ record CreateSchemaTask(SqlStatement.CreateSchema statement) implements Definiti
     if (name.contains(".")) {
       throw SqlErrors.createUnsupportedError("a dot in the name of a schema");
     }
-    return context.prepareNamespaceChange(
-        new SchemaChange.CreateSchema(name, statement.ifNotExists()));
   }
 }

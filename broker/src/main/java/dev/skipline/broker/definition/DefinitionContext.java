@@ -38,7 +38,7 @@ record DefinitionContext(QueryProcessor processor, SessionDatabase database) {
   }
 
   PendingDefinition prepareChange(SchemaChange change) {
-    return query -> database.changeSchema(change, query);
+    return new PendingChange(change, database);
   }
 
   /** The catalog applies all of {@code changes} or none. */

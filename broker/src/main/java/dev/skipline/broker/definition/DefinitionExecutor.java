@@ -118,6 +118,7 @@ public final class DefinitionExecutor {
       case SqlStatement.DropUsers drop -> new DropUsersTask(drop);
       case SqlStatement.DropWorkloadGroup drop -> new DropWorkloadGroupTask(drop);
       case SqlStatement.PurgeRemovals purge -> new PurgeRemovalsTask(purge);
+      case SqlStatement.RenameSchema rename -> new RenameSchemaTask(rename);
       case SqlStatement.RestoreRemoval restore -> new RestoreRemovalTask(restore);
       case SqlStatement.Truncate truncate -> new TruncateTask(truncate);
     };

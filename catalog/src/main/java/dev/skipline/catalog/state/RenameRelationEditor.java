@@ -1,5 +1,7 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
@@ -48,6 +50,12 @@ final class RenameRelationEditor {
           Namespace.createStoredName(
               namespace.getSchemaName(newName), namespace.getLocalName(projection.name()));
       if (projection instanceof Projection.Index && !movedName.equals(projection.name())) {
+        if (!namespace.getSchemaName(movedName).equals(namespace.getSchemaName(newName))) {
+          throw SqlException.of(
+              SqlState.RESERVED_NAME,
+              "index name \"%s\" begins with the name of a schema and a dot; rename the index first",
+              movedName);
+        }
         applyChange(editor, new SchemaChange.RenameRelation(projection.name(), movedName));
       }
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface SchemaChange {
 
-  /** Applies all of {@code changes} in order, or none. No two may change the same table. */
+  /** Applies all of {@code changes} in order, or none. */
   @Tag(1)
   record ChangeAll(List<SchemaChange> changes) implements SchemaChange {
     /**

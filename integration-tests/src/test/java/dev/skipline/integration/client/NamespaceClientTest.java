@@ -159,6 +159,37 @@ class NamespaceClientTest {
   }
 
   @Test
+  void movedIndexCannotLandInAnotherSchemaThanItsTable() throws Exception {
+    executeSql("ALTER INDEX raw.by_subscriber RENAME TO \"Mart.lookup\"");
+    assertThatThrownBy(() -> executeSql("ALTER TABLE raw.calls SET SCHEMA public"))
+        .hasMessageContaining("rename the index first");
+  }
+
+  @Test
+  void renamedSchemaKeepsItsMaterializedViews() throws Exception {
+    executeSql("CREATE VIEW raw.busy AS TABLE \"Mart\".towers; ALTER SCHEMA \"Mart\" RENAME TO moved");
+    List<String> rows = queryRows("TABLE moved.towers EXCEPT TABLE raw.busy");
+    executeSql("ALTER SCHEMA moved RENAME TO \"Mart\"");
+    assertThat(rows).isEmpty();
+    assertThat(queryRows("TABLE raw.busy ORDER BY 1")).containsExactly("1|1", "2|1");
+  }
+
+  @Test
+  void severalActionsDropAClusterColumnRestorably() throws Exception {
+    assertThatThrownBy(() -> executeSql("ALTER TABLE raw.calls DROP model, DROP LOAD 'a'"))
+        .hasMessageContaining("not supported");
+    executeSql("ALTER TABLE raw.calls SET (cluster_by = 'subscriber'), DROP tower CASCADE, DROP model");
+    assertThat(queryRows("TABLE raw.calls ORDER BY 1"))
+        .containsExactly("2026-01-01|7", "2026-01-02|8");
+
+    restoreLastRemoval("raw.calls");
+    restoreLastRemoval("raw.calls");
+
+    assertThat(queryRows("TABLE raw.calls ORDER BY 1"))
+        .containsExactly("2026-01-01|1|7|a", "2026-01-02|2|8|b");
+  }
+
+  @Test
   void viewRefusesARegclassLiteralThatCouldChangeItsMeaning() throws Exception {
     String definition = "CREATE VIEW raw.names AS SELECT relname FROM pg_class WHERE ";
     for (String condition : List.of("oid = 'raw.calls'::regclass", "oid::regclass = 'raw.calls'")) {

@@ -118,6 +118,29 @@ TABLE counted
 TABLE named
 SET search_path TO 'Staff', SALES
 SELECT indexdef, obj_description('purchases_by_shop'::regclass) FROM pg_indexes WHERE tablename = 'purchases'
+-- A renamed schema.
+ALTER SCHEMA absent RENAME TO other
+ALTER SCHEMA sales RENAME TO "Staff"
+ALTER SCHEMA sales RENAME TO pg_sales
+ALTER SCHEMA sales RENAME TO shops
+ALTER SCHEMA "Staff" RENAME TO sales
+TABLE shops.everything
+TABLE shops.hidden
+TABLE clerks
+SELECT schemaname::text, obj_description('shops'::regnamespace, 'pg_namespace') FROM pg_indexes WHERE tablename = 'purchases'
+ALTER SCHEMA sales RENAME TO "Staff"
+ALTER SCHEMA shops RENAME TO sales
+-- Several actions.
+CREATE TABLE several (a int, b int, c smallint)
+COPY several VALUES (1, 2, 3)
+ALTER TABLE several ADD d int, ADD d text
+ALTER TABLE several DROP a, DROP a
+ALTER TABLE several ADD d int, DROP absent
+TABLE several
+ALTER TABLE several DROP a, DROP IF EXISTS a, ADD IF NOT EXISTS a text, ADD IF NOT EXISTS b text, ADD d int, ADD IF NOT EXISTS d text, ALTER c TYPE bigint
+COPY several VALUES (4, 5000000000, 'new', 6)
+TABLE several
+DROP TABLE several
 -- Columns.
 ALTER TABLE purchases DROP note
 ALTER TABLE purchases ALTER price TYPE numeric(9, 2)
