@@ -2,6 +2,7 @@ package dev.skipline.sql;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
+import dev.skipline.core.schema.LearnedProjection;
 import java.util.List;
 
 /** Parses CREATE, ALTER, DROP, RESTORE and PURGE, each after its first keyword. */
@@ -208,6 +209,16 @@ final class DefinitionParser {
     return statement;
   }
 
+  private SqlStatement.TableAction parseLearnedMode(String name) {
+    tokens.expect("set");
+    for (LearnedProjection.Mode mode : LearnedProjection.Mode.values()) {
+      if (tokens.accept(Ascii.toLowerCase(mode.name()))) {
+        return new SqlStatement.AlterLearnedProjection(name, mode);
+      }
+    }
+    throw tokens.createSyntaxError();
+  }
+
   private SqlStatement.TableAction parseAlterColumn() {
     tokens.rejectKeywords("constraint");
     tokens.accept("column");
@@ -224,6 +235,9 @@ final class DefinitionParser {
     if (tokens.accept("add")) {
       tokens.accept("column");
       return new SqlStatement.AddColumn(tokens.accept("if", "not", "exists"), parseColumn());
+    }
+    if (tokens.accept("alter", "learned", "rollup") || tokens.accept("alter", "learned", "index")) {
+      return parseLearnedMode(tokens.readIdentifier());
     }
     if (tokens.accept("discard", "lost", "files")) {
       return new SqlStatement.DiscardLostFiles();

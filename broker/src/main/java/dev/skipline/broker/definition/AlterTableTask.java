@@ -22,6 +22,7 @@ record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTa
   static TableActionTask createActionTask(SqlStatement.TableAction action) {
     return switch (action) {
       case SqlStatement.AddColumn add -> new AddColumnTask(add);
+      case SqlStatement.AlterLearnedProjection alter -> new AlterLearnedProjectionTask(alter);
       case SqlStatement.AlterColumnType alter -> new AlterColumnTypeTask(alter);
       case SqlStatement.DiscardLostFiles _ -> new DiscardLostFilesTask();
       case SqlStatement.DropColumn drop -> new DropColumnTask(drop);

@@ -99,8 +99,12 @@ public final class DefinitionExecutor {
     return switch (definition) {
       case SqlStatement.AlterDefault alter -> new AlterDefaultTask(alter);
       case SqlStatement.AlterPrivileges alter -> new AlterPrivilegesTask(alter);
+      case SqlStatement.AlterSystem alter ->
+          SetLearningTask.isLearningSetting(alter.name())
+              ? new SetLearningTask(alter)
+              : new AlterSystemTask(alter);
       case SqlStatement.AlterRelation alter -> new AlterRelationTask(alter);
-      case SqlStatement.AlterSystem alter -> new AlterSystemTask(alter);
+
       case SqlStatement.AlterTable alter -> new AlterTableTask(alter);
       case SqlStatement.AlterUser alter -> new AlterUserTask(alter);
       case SqlStatement.CommentOnColumn comment -> new CommentOnColumnTask(comment);

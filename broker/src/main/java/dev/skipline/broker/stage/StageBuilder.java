@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
-import dev.skipline.broker.table.TableReader;
+import dev.skipline.broker.table.LearningReader;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates the stages of one gather. */
 public final class StageBuilder {
   private final StageContext context;
-  private final Function<Plan.RemoteScan, TableReader> readers;
+  private final Function<Plan.RemoteScan, LearningReader> readers;
   private final BrokerPlans plans;
 
   /** The results of the {@link StagePlan.Groups} that no stage has taken yet, by their scans. */
@@ -42,7 +42,7 @@ public final class StageBuilder {
       Router router,
       QueryContext query,
       BrokerPlans plans,
-      Function<TableQuery, TableReader> readerFactory) {
+      Function<TableQuery, LearningReader> readerFactory) {
     context = StageContext.create(router, query, plans.policy(), plans.operators());
     readers = readerFactory.compose(plans::resolveScan);
     this.plans = plans;

@@ -2,6 +2,7 @@ package dev.skipline.catalog.state;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.User;
@@ -59,6 +60,7 @@ public record CatalogState(
     PSortedMap<Long, PendingWrite> pendingWrites,
     RetainedPartSet retained,
     PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions,
+    LearningSettings learning,
     WorkloadSettings workloads,
     RecoveryInfo recovery,
     RecentResults recentResults,
@@ -98,6 +100,7 @@ public record CatalogState(
           TreePMap.empty(),
           RetainedPartSet.EMPTY,
           TreePMap.empty(),
+          LearningSettings.DEFAULT,
           WorkloadSettings.EMPTY,
           RecoveryInfo.EMPTY,
           RecentResults.EMPTY,
@@ -176,6 +179,7 @@ public record CatalogState(
         TreePMap.empty(),
         retained,
         rowRevisions,
+        learning,
         workloads,
         recovery,
         recentResults,
@@ -194,6 +198,11 @@ public record CatalogState(
     List<String> incarnationIds = new ArrayList<>(recovery.restoreIds());
     incarnationIds.addFirst(clusterId);
     return new Lineage(incarnationIds, recovery.replacedClusterId());
+  }
+
+  /** Returns whether queries are recorded and learned projections are built. */
+  public boolean isLearning() {
+    return learning.isEnabled() && featureLevel >= LearningSettings.FEATURE_LEVEL;
   }
 
   /** Returns whether the catalog has no table and never had a row, so a restore may replace it. */

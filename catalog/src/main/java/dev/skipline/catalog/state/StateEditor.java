@@ -3,6 +3,7 @@ package dev.skipline.catalog.state;
 import com.google.common.collect.Sets;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
@@ -45,6 +46,7 @@ final class StateEditor {
   PSortedMap<Long, PendingWrite> pendingWrites;
   RetainedPartSet retained;
   PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
+  LearningSettings learning;
   WorkloadSettings workloads;
   Namespace namespace;
   private String clusterId;
@@ -88,6 +90,7 @@ final class StateEditor {
     loads = previous.loads();
     retained = previous.retained();
     rowRevisions = previous.rowRevisions();
+    learning = previous.learning();
     workloads = previous.workloads();
     namespace = previous.namespace();
   }
@@ -219,8 +222,18 @@ final class StateEditor {
     replicaCount = count;
   }
 
+  /** Stores {@code table}, without the learned projections that a change of its columns breaks. */
   void putTable(Table table) {
-    tables = tables.minus(table.schema().name()).plus(table.schema().name(), table);
+    String name = table.schema().name();
+    Table old = tables.get(name);
+    tables =
+        tables
+            .minus(name)
+            .plus(
+                name,
+                old == null
+                    ? table
+                    : new LearningEditor(this).dropInvalidProjections(table, old.schema()));
   }
 
   /** Returns the table with the changes of this entry so far, or throws UNDEFINED_TABLE. */
@@ -245,7 +258,9 @@ final class StateEditor {
     }
   }
 
+  /** Records that rows of {@code days} have left or returned, and discards their learned parts. */
   void incrementRowRevisions(long tableId, Set<Integer> days) {
+    new LearningEditor(this).discardDays(tableId, days);
     if (entry.hasRulesVersion(1) && !days.isEmpty()) {
       PSortedMap<Integer, Long> revisions = rowRevisions.getOrDefault(tableId, TreePMap.empty());
       for (int day : days) {
@@ -350,6 +365,7 @@ final class StateEditor {
         pendingWrites.minusAll(Sets.difference(pendingWrites.keySet(), openWrites.keySet())),
         retained,
         rowRevisions,
+        learning,
         workloads,
         recovery,
         results,

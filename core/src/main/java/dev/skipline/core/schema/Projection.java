@@ -10,7 +10,6 @@ import dev.skipline.core.expression.Expressions;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A derived copy of a table's rows, stored in ordinary segments and committed with each load. */
@@ -119,12 +118,7 @@ public sealed interface Projection {
 
     @Override
     public Set<Integer> collectColumnIds() {
-      return Stream.concat(
-              keys.stream(),
-              aggregates.stream()
-                  .flatMap(
-                      call -> Stream.concat(call.arguments().stream(), Stream.of(call.filter()))))
-          .flatMap(expression -> Expressions.collectColumns(expression).stream())
+      return Expressions.collectColumns(keys, aggregates).stream()
           .map(Expression.ColumnReference::column)
           .collect(Collectors.toSet());
     }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Vector;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -140,6 +142,15 @@ public record TableSchema(
     columnIds.addAll(index.keyColumnIds());
     columnIds.addAll(index.includedColumnIds());
     return columnIds;
+  }
+
+  /** Whether each of {@code references} has the ID and the type of a visible column. */
+  public boolean hasColumns(Collection<Expression.ColumnReference> references) {
+    return references.stream()
+        .allMatch(reference ->
+            columns.stream()
+                .anyMatch(column ->
+                    column.id() == reference.column() && column.type().equals(reference.type())));
   }
 
   public Column getColumn(int columnId) {

@@ -10,10 +10,12 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 
@@ -116,13 +118,38 @@ final class ColumnReader implements ColumnChunk.RangeEstimator {
     return transientValues;
   }
 
-  void readCodes(RowBlock block, int[] codes) {
+  void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
     long[] bitmap = block.findBitmap();
     if (bitmap == null) {
       accessPages(block.getPages()).readCodes(block.listRows(), block.getCount(), codes);
+      mapper.mapCodes(codes, block.getCount());
     } else {
-      accessPages(block.getPages()).readCodes(block.getPages(), bitmap, codes);
+      accessPages(block.getPages()).readCodes(block.getPages(), bitmap, mapper, codes);
     }
+  }
+
+  /** Like {@link #readCodes}, for the offsets in the chunk's {@link ColumnChunk#findKeyRange}. */
+  void readOffsets(RowBlock block, CodeMapper mapper, int[] offsets) {
+    readCodes(block, accessPages(0).createOffsetMapper(block.getCount()).andThen(mapper), offsets);
+  }
+
+  /** Returns the offsets of {@code block} in a buffer that any column's next call overwrites. */
+  int[] readTransientOffsets(RowBlock block) {
+    OffsetBuffer buffer = owner.getOffsetBuffer();
+    if (!equals(buffer.column) || !block.equals(buffer.block)) {
+      buffer.offsets = IntArrays.grow(buffer.offsets, block.getCapacity(), 0);
+      readOffsets(block, CodeMapper.IDENTITY, buffer.offsets);
+      buffer.column = this;
+      buffer.block = block;
+    }
+    return buffer.offsets;
+  }
+
+  /** The columns of a reader share one buffer, so that it stays in the L1 cache. */
+  static final class OffsetBuffer {
+    private int[] offsets = {};
+    private @Nullable ColumnReader column;
+    private @Nullable RowBlock block;
   }
 
   private Vector readNumbers(RowBlock block, long[] bitmap, boolean mayHaveNulls, Buffers buffers) {

@@ -4,50 +4,62 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
-import dev.skipline.engine.aggregate.PartitionedPartials;
+import dev.skipline.engine.group.GroupCounts;
+import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.radix.RadixAggregation;
 import dev.skipline.storage.part.FileId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Aggregates matching rows into partial batches, with one aggregator for each worker. */
+/**
+ * Aggregates matching rows into partial batches. Each worker has a hash table, whose groups move to
+ * a shared {@link RadixAggregation} when they outgrow the CPU cache. Unless the table has removed
+ * most rows, all later rows go there directly.
+ */
 final class GroupResultBuilder implements ResultBuilder {
-  /** The most groups for which one large table is cheaper than partitioning repeated keys. */
-  private static final int MAX_TABLE_GROUPS = 1 << 19;
+  /** The most groups for which one table is cheaper than partitioning their rows. */
+  private static final int MAX_TABLE_GROUPS = 1 << 18;
+
+  /** With so many rows per group, a table that is emptied now and then still pays. */
+  private static final int MIN_ROWS_PER_GROUP = 6;
+
+  /**
+   * Fewer groups outgrow the cache too if their sets or lists keep most rows: when the table grows
+   * by these bytes per row although few rows have new keys.
+   */
+  private static final int MIN_COLLECTED_ROW_BYTES = 2;
+
+  private static final double MAX_SETTLED_NEW_SHARE = 0.25;
+  private static final int MIN_COLLECTING_GROUPS = 2048;
+  private static final long MIN_COLLECTED_BYTES = 4 << 20;
 
   /** Larger batches hold collected values, which a merge on this node would hardly shrink. */
   private static final long MAX_MERGED_BATCH_BYTES = 32 << 20;
 
-  private final Supplier<Aggregator> aggregatorFactory;
+  private final ScanOutput output;
   private final boolean allowsPartitions;
+  private final boolean compactsText;
   private final MemoryBudget memory;
 
   /** The groups of the workers that never partitioned theirs. */
   private final List<Batch> partials = new ArrayList<>();
 
   private int unpartitionedWorkerCount;
-  private volatile int maxGroupCount = PartialMerger.MAX_UNPARTITIONED_GROUPS;
-
-  /** Whether a worker has found that keys hardly repeat. */
-  private volatile boolean skipsTable;
-
   private volatile boolean exceedsGroupLimit;
-  private @Nullable PartitionedPartials partitions;
+  private volatile boolean skipsTables;
+  private volatile @Nullable RadixAggregation partitions;
 
   /**
    * Creates a builder of {@code Groups} or {@code MergedGroups}. Unless {@code allowsPartitions} is
    * set, the result has unique keys and is limited as in {@link ScanOutput.LeadingGroups}.
    */
-  GroupResultBuilder(ScanOutput output, boolean allowsPartitions, MemoryBudget memory) {
-    aggregatorFactory =
-        () ->
-            output instanceof ScanOutput.Groups groups
-                ? new Aggregator(groups, memory)
-                : new Aggregator((ScanOutput.MergedGroups) output, memory);
+  GroupResultBuilder(ScanOutput output, boolean allowsPartitions, ScanOptions options) {
+    this.output = output;
     this.allowsPartitions = allowsPartitions;
-    this.memory = memory;
+    compactsText = options.compactsText();
+    memory = options.memory();
   }
 
   @Override
@@ -70,7 +82,7 @@ final class GroupResultBuilder implements ResultBuilder {
         && (!allowsPartitions
             || partials.stream()
                 .allMatch(partial -> partial.estimateBytes() < MAX_MERGED_BATCH_BYTES))) {
-      Aggregator merged = aggregatorFactory.get();
+      Aggregator merged = Aggregator.create(output, memory);
       while (!partials.isEmpty()) {
         Batch partial = partials.removeLast();
         memory.releaseBytes(partial.estimateBytes());
@@ -78,8 +90,9 @@ final class GroupResultBuilder implements ResultBuilder {
       }
       addUnpartitioned(merged);
     }
-    if (partitions != null) {
-      partials.addAll(partitions.getBatches());
+    RadixAggregation finished = partitions;
+    if (finished != null) {
+      partials.addAll(finished.takeResults());
     }
     return partials;
   }
@@ -94,66 +107,97 @@ final class GroupResultBuilder implements ResultBuilder {
     }
   }
 
-  private synchronized PartitionedPartials getPartitions() {
-    if (partitions == null) {
-      partitions = new PartitionedPartials(aggregatorFactory, memory);
+  private synchronized RadixAggregation getPartitions() {
+    RadixAggregation shared = partitions;
+    if (shared == null) {
+      shared = new RadixAggregation(output, compactsText, memory);
+      partitions = shared;
     }
-    return partitions;
+    return shared;
   }
 
-  /**
-   * Keeps its table small: groups that outgrow the CPU cache move to the shared partitions. If keys
-   * hardly repeated until then, later rows skip the table, and each becomes a group of its own.
-   */
   private final class GroupCollector implements Collector {
     private final ChunkReader reader;
-    private final Aggregator aggregator = aggregatorFactory.get();
+    private Aggregator aggregator = Aggregator.create(output, memory);
     private ChunkAggregator chunkAggregator;
+    private @Nullable ChunkScatterer scatterer;
+
+    /** The rows in the table, and its rows, groups and bytes when the current sample began. */
     private long rowCount;
+
+    private long sampleStartRowCount;
+    private int sampleStartGroupCount;
+    private long sampleStartBytes;
 
     GroupCollector(ChunkReader reader) {
       this.reader = reader;
-      aggregator.allowDuplicateKeys(skipsTable);
       chunkAggregator = new ChunkAggregator(aggregator, reader);
     }
 
     @Override
     public void collectRows(FileId segmentId, RowSelection selection) {
+      if (skipsTables) {
+        moveGroups().addRows(selection);
+        return;
+      }
       chunkAggregator.addRows(selection);
       rowCount += selection.countRows();
       int groupCount = aggregator.getGroupCount();
-      if (!allowsPartitions && groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
-        exceedsGroupLimit = true;
+      if (!allowsPartitions) {
+        if (groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
+          exceedsGroupLimit = true;
+        }
+      } else if (rowCount - sampleStartRowCount >= GroupCounts.MIN_SAMPLE_ROWS) {
+        evaluateSample();
       }
-      if (!allowsPartitions || groupCount < selectGroupLimit((double) rowCount / groupCount)) {
-        return;
-      }
-      chunkAggregator.flushStates();
-      long totalGroupCount = moveToPartitions();
-      if (totalGroupCount >= 0 && totalGroupCount < MAX_TABLE_GROUPS / 2) {
-        maxGroupCount = MAX_TABLE_GROUPS;
-      }
-      skipsTable = maxGroupCount < MAX_TABLE_GROUPS && rowCount < 2L * groupCount;
-      aggregator.allowDuplicateKeys(skipsTable);
-      chunkAggregator = new ChunkAggregator(aggregator, reader);
-      rowCount = 0;
     }
 
-    private int selectGroupLimit(double rowsPerGroup) {
-      if (rowsPerGroup > 4) {
-        return MAX_TABLE_GROUPS;
+    private void evaluateSample() {
+      int groupCount = aggregator.getGroupCount();
+      long byteCount = aggregator.estimateBytes();
+      long sampleRowCount = rowCount - sampleStartRowCount;
+      double newShare = (double) (groupCount - sampleStartGroupCount) / sampleRowCount;
+      boolean collectsRows =
+          groupCount >= MIN_COLLECTING_GROUPS
+              && newShare < MAX_SETTLED_NEW_SHARE
+              && byteCount - sampleStartBytes >= MIN_COLLECTED_ROW_BYTES * sampleRowCount
+              && byteCount >= MIN_COLLECTED_BYTES
+              && aggregator.hasUnboundedState();
+      // The keys of a rollup repeat only from one time bucket to the next.
+      int minGroupCount =
+          PartialMerger.MAX_UNPARTITIONED_GROUPS / (aggregator.mergesInput() ? 1 : 2);
+      boolean hasManyGroups =
+          groupCount >= minGroupCount
+              && GroupCounts.estimateTotal(sampleStartGroupCount, groupCount, sampleRowCount)
+                  >= MAX_TABLE_GROUPS;
+      sampleStartRowCount = rowCount;
+      sampleStartGroupCount = groupCount;
+      sampleStartBytes = byteCount;
+      if (collectsRows || hasManyGroups) {
+        if (collectsRows || rowCount < (long) MIN_ROWS_PER_GROUP * groupCount) {
+          skipsTables = true;
+        }
+        moveGroups();
       }
-      // One chunk of almost unique keys is evidence enough, except in a rollup, where keys repeat
-      // only from one time bucket to the next.
-      return rowsPerGroup < 1.3 && !skipsTable && !aggregator.mergesInput()
-          ? maxGroupCount / 2
-          : maxGroupCount;
     }
 
-    private long moveToPartitions() {
-      PartitionedPartials shared = getPartitions();
-      shared.drainAggregator(aggregator);
-      return shared.mergeIfRepetitive();
+    /** Empties the table into the partitions, and returns their entry for further rows. */
+    private ChunkScatterer moveGroups() {
+      ChunkScatterer opened =
+          scatterer == null ? new ChunkScatterer(getPartitions(), reader) : scatterer;
+      scatterer = opened;
+      if (rowCount > 0) {
+        chunkAggregator.flushStates();
+        opened.addGroups(aggregator);
+        aggregator.close();
+        aggregator = Aggregator.create(output, memory);
+        chunkAggregator = new ChunkAggregator(aggregator, reader);
+        rowCount = 0;
+        sampleStartRowCount = 0;
+        sampleStartGroupCount = 0;
+        sampleStartBytes = 0;
+      }
+      return opened;
     }
 
     @Override
@@ -163,10 +207,13 @@ final class GroupResultBuilder implements ResultBuilder {
         return;
       }
       chunkAggregator.flushStates();
-      if (skipsTable) {
-        moveToPartitions();
+      if (partitions != null
+          || (allowsPartitions
+              && aggregator.getGroupCount() >= PartialMerger.MAX_UNPARTITIONED_GROUPS)) {
+        moveGroups().finishRows();
+      } else {
+        addUnpartitioned(aggregator);
       }
-      addUnpartitioned(aggregator);
     }
   }
 }

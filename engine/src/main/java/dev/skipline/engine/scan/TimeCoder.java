@@ -1,11 +1,13 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.BucketWidthFinder;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.encoding.ArrayKernels;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.encoding.KeyRange;
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +15,12 @@ import org.jspecify.annotations.Nullable;
  * constant within evenly spaced buckets. The value of a code is the start of its bucket.
  */
 final class TimeCoder {
-  private final BucketWidthFinder widths;
+  private final LongBinaryOperator widths;
   private final ColumnReader column;
 
-  TimeCoder(Expression expression, Expression.ColumnReference reference, ColumnReader column) {
-    widths = new BucketWidthFinder(expression, reference);
+  /** {@code widths} is like {@link BucketWidthFinder#findWidth}. */
+  TimeCoder(LongBinaryOperator widths, ColumnReader column) {
+    this.widths = widths;
     this.column = column;
   }
 
@@ -30,7 +33,7 @@ final class TimeCoder {
     }
     long min = extremes.values()[0];
     long max = extremes.values()[1];
-    long width = widths.findWidth(min, max);
+    long width = widths.applyAsLong(min, max);
     if (width == 0) {
       return null;
     }
@@ -59,6 +62,19 @@ final class TimeCoder {
       int commonCode = findCommonCode(block.getPages());
       if (commonCode >= 0) {
         Arrays.fill(codes, 0, block.getCount(), commonCode);
+        return;
+      }
+      KeyRange range = column.accessPages(0).findKeyRange();
+      if (range != null
+          && width % range.step() == 0
+          && count * (double) width / range.step() <= 1 << 30) {
+        int addend = (int) ((range.first() - start) / range.step());
+        int divisor = (int) (width / range.step());
+        column.readOffsets(
+            block,
+            (offsets, offsetCount) ->
+                ArrayKernels.divideInts(offsets, offsetCount, addend, divisor),
+            codes);
         return;
       }
       long[] times = ((LongVector) column.readTransient(block)).values();
