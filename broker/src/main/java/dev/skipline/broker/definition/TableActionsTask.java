@@ -34,7 +34,8 @@ record TableActionsTask(List<SqlStatement.TableAction> actions) implements Table
         resolved = new SqlStatement.AddColumn(false, column);
       } else if (action instanceof SqlStatement.DropLoad
           || action instanceof SqlStatement.DiscardLostFiles) {
-        throw SqlErrors.createUnsupportedError("DROP LOAD or DISCARD LOST FILES with another action");
+        throw SqlErrors.createUnsupportedError(
+            "DROP LOAD or DISCARD LOST FILES with another action");
       }
       PendingDefinition pending =
           AlterTableTask.createActionTask(resolved).resolveChange(remaining, context);

@@ -1,7 +1,7 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;

@@ -167,7 +167,8 @@ class NamespaceClientTest {
 
   @Test
   void renamedSchemaKeepsItsMaterializedViews() throws Exception {
-    executeSql("CREATE VIEW raw.busy AS TABLE \"Mart\".towers; ALTER SCHEMA \"Mart\" RENAME TO moved");
+    executeSql(
+        "CREATE VIEW raw.busy AS TABLE \"Mart\".towers; ALTER SCHEMA \"Mart\" RENAME TO moved");
     List<String> rows = queryRows("TABLE moved.towers EXCEPT TABLE raw.busy");
     executeSql("ALTER SCHEMA moved RENAME TO \"Mart\"");
     assertThat(rows).isEmpty();
@@ -178,7 +179,8 @@ class NamespaceClientTest {
   void severalActionsDropAClusterColumnRestorably() throws Exception {
     assertThatThrownBy(() -> executeSql("ALTER TABLE raw.calls DROP model, DROP LOAD 'a'"))
         .hasMessageContaining("not supported");
-    executeSql("ALTER TABLE raw.calls SET (cluster_by = 'subscriber'), DROP tower CASCADE, DROP model");
+    executeSql(
+        "ALTER TABLE raw.calls SET (cluster_by = 'subscriber'), DROP tower CASCADE, DROP model");
     assertThat(queryRows("TABLE raw.calls ORDER BY 1"))
         .containsExactly("2026-01-01|7", "2026-01-02|8");
 

@@ -1,0 +1,71 @@
+package dev.skipline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.List;
+
+/** What archives hold since protocol version 5: a learned rollup and a learned index. */
+final class CompatibilityLearning {
+  private static final int ROW_COUNT = 60_000;
+  private static final String GROUPING =
+      "SELECT site, count(*) FROM %s.visits WHERE site < 2 GROUP BY 1 ORDER BY 1";
+  private static final String LOOKUP = "SELECT site FROM %s.visits WHERE account = 29000";
+
+  private CompatibilityLearning() {}
+
+  /** The projections are pinned, so that they outlast any period without queries. */
+  static void writeLearnedProjections(TestCluster cluster, String schema) throws Exception {
+    String table = schema + ".visits";
+    cluster.executeSql(
+        "CREATE TABLE %s (day date, site integer, account integer) WITH (time_column = 'day', cluster_by = 'site')"
+            .formatted(table));
+    cluster.copyCsv(
+        table,
+        StorageFaults.generateCsv(ROW_COUNT, row -> "2027-01-05," + row % 20 + "," + row));
+    cluster.executeSql("ALTER SYSTEM SET skipline.learning_budget_percent = 1000");
+    cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1ms'");
+    try (Connection connection = connectWithoutCache(cluster)) {
+      StorageFaults.waitUntil(
+          "both queries use learned projections",
+          () -> {
+            boolean isGroupingLearned = usesLearnedProjection(connection, GROUPING, schema);
+            return usesLearnedProjection(connection, LOOKUP, schema) && isGroupingLearned;
+          });
+    }
+    for (String sql :
+        cluster.queryRows(
+            "SELECT format('ALTER TABLE %s ALTER LEARNED %s %s SET PINNED', table_name, kind, name) FROM system.learned_projections WHERE table_name = '"
+                + table
+                + "'")) {
+      cluster.executeSql(sql);
+    }
+    // The queries of a test then teach nothing.
+    cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1h'");
+  }
+
+  static void assertLearnedProjections(TestCluster cluster, List<String> schemas) throws Exception {
+    try (Connection connection = connectWithoutCache(cluster)) {
+      for (String schema : schemas) {
+        assertThat(usesLearnedProjection(connection, GROUPING, schema)).isTrue();
+        assertThat(TestCluster.queryRows(connection, GROUPING.formatted(schema)))
+            .containsExactly("0|3000", "1|3000");
+        assertThat(usesLearnedProjection(connection, LOOKUP, schema)).isTrue();
+        assertThat(TestCluster.queryRows(connection, LOOKUP.formatted(schema)))
+            .containsExactly("0");
+      }
+    }
+  }
+
+  private static Connection connectWithoutCache(TestCluster cluster) throws Exception {
+    Connection connection = cluster.connect();
+    TestCluster.executeSql(connection, "SET skipline.cache = off");
+    return connection;
+  }
+
+  private static boolean usesLearnedProjection(Connection connection, String query, String schema)
+      throws Exception {
+    return TestCluster.queryRows(connection, "EXPLAIN ANALYZE " + query.formatted(schema)).stream()
+        .anyMatch(line -> line.startsWith("projections:") && line.contains("learned_"));
+  }
+}
