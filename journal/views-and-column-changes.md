@@ -41,3 +41,23 @@ an empty table swap names. The key now includes table IDs.
   membership filter, or a rewrite under a new column ID with loads paused, as in f6b48f3.
 - No read relies on the sort order, so `cluster_by` needs no rewrite to be right. The table records the next write ID, and
   compaction rewrites the base parts of earlier writes. f6b48f3 rewrote them in the statement, and forgot the rest if it was interrupted.
+
+## Found by a tester
+
+The tester is a model that wrote none of the code. It compared a running cluster with PostgreSQL.
+
+| Fault | Repair |
+|---|---|
+| A file's digest covers the IDs of the columns that its path fills. After `day` was renamed or dropped, `day=5/a.csv` had another digest and loaded twice. | A second entry covers the directories as they are written. Recomputing the old digest would need every name that each column ever had. |
+| `load --table a.b` no longer found a released table `"a.b"`. | The command asks whether `public` has that table. |
+| A view's timestamp literal took the reader's zone in `UNION`, which coerces it to text first, and in `ARRAY[...]::timestamptz[]`. | Every coercion counts, and the items of such an array are cast one by one. |
+| `'t'::regclass` in a view followed the reader's `search_path`. | Refused. Recording it as a source would make renames rewrite literals. |
+| `SET SCHEMA public` moved an index `"a.b"` into schema `a`. | Refused. |
+
+No fault showed in these runs:
+
+- A rolling upgrade from a build of b457c9a and back, with tables named `"raw.calls"`, `raw` and `"system.loads"`.
+- Twelve widenings of a table with six indexes and 80,000 rows.
+- Five changes of `cluster_by`, each followed by the kill of a node, under 27 loads and 1,233 reads. The catalog was then restored onto empty disks, and a dropped column still had its values.
+
+`ALTER SCHEMA ... RENAME` and a list of actions are each one `ChangeAll` of existing changes, so neither adds a stored format.

@@ -21,8 +21,7 @@ final class CompatibilityLearning {
         "CREATE TABLE %s (day date, site integer, account integer) WITH (time_column = 'day', cluster_by = 'site')"
             .formatted(table));
     cluster.copyCsv(
-        table,
-        StorageFaults.generateCsv(ROW_COUNT, row -> "2027-01-05," + row % 20 + "," + row));
+        table, StorageFaults.generateCsv(ROW_COUNT, row -> "2027-01-05," + row % 20 + "," + row));
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_budget_percent = 1000");
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1ms'");
     try (Connection connection = connectWithoutCache(cluster)) {
