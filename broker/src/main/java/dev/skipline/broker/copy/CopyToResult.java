@@ -7,6 +7,7 @@ import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.SpreadsheetText;
 import dev.skipline.core.type.TextBlock;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
@@ -30,6 +31,8 @@ public final class CopyToResult implements StatementResult.CopyOut {
   /** Per column, whether a field of the current block may need quotes or escapes. */
   private final boolean[] needsEncoding;
 
+  private final boolean[] mayHoldFormula;
+
   private byte[] line = {};
 
   public CopyToResult(
@@ -43,8 +46,11 @@ public final class CopyToResult implements StatementResult.CopyOut {
     needsEncoding = new boolean[columns.size()];
     cursor = statement.attachCursor(query.openCursor());
     forceQuoted = new boolean[columns.size()];
+    mayHoldFormula = new boolean[columns.size()];
     for (int column = 0; column < forceQuoted.length; column++) {
       forceQuoted[column] = format.isForceQuoted(columns.get(column).name());
+      mayHoldFormula[column] =
+          format.escapesFormulas && columns.get(column).type().kind() == TypeKind.TEXT;
     }
   }
 
@@ -84,32 +90,28 @@ public final class CopyToResult implements StatementResult.CopyOut {
   private void writeBlock(int rowCount, OutputStream output) {
     reserveLine(block.getByteCount());
     for (int column = 0; column < needsEncoding.length; column++) {
-      needsEncoding[column] =
-          forceQuoted[column]
-              || mayHoldFormula(column)
-              || block.containsAny(column, format.specialBytes);
+      needsEncoding[column] = forceQuoted[column] || block.containsAny(column, format.specialBytes);
     }
     for (int row = 0; row < rowCount; row++) {
       writeLine(assembleLine(row * needsEncoding.length), output);
     }
   }
 
-  private boolean mayHoldFormula(int column) {
-    return format.escapesFormulas && columns.get(column).type().kind() == TypeKind.TEXT;
-  }
-
   private int assembleLine(int firstField) {
     int position = 0;
     for (int column = 0, field = firstField; column < needsEncoding.length; column++, field++) {
       int length = block.getLength(field);
+      int start = block.getStart(field);
       if (length == TextBlock.NULL_LENGTH) {
         for (byte character : format.nullText) {
           line[position++] = character;
         }
-      } else if (needsEncoding[column] || length == format.nullText.length) {
-        int start = block.getStart(field);
+      } else if (needsEncoding[column]
+          || length == format.nullText.length
+          || (mayHoldFormula[column]
+              && SpreadsheetText.isFormula(block.getBytes(), start, start + length))) {
         position =
-            mayHoldFormula(column)
+            mayHoldFormula[column]
                 ? format.writeText(
                     block.getBytes(), start, start + length, forceQuoted[column], line, position)
                 : format.writeField(

@@ -24,11 +24,20 @@ public final class SpreadsheetText {
 
   /** Returns whether the UTF-8 text {@code bytes[start..end)} needs a leading apostrophe. */
   public static boolean isFormula(byte[] bytes, int start, int end) {
-    if (start == end || !mayStartFormula(bytes[start])) {
+    if (start == end || !mayStartFormula(bytes[start]) || isSignedInteger(bytes, start, end)) {
       return false;
     }
     String text = new String(bytes, start, end - start, UTF_8);
     return FORMULA_START.matcher(text).lookingAt() && !SIGNED_DIGITS.matcher(text).matches();
+  }
+
+  /** Saves the regular expressions for most phone numbers. */
+  private static boolean isSignedInteger(byte[] bytes, int start, int end) {
+    boolean matches = bytes[start] == '+' || bytes[start] == '-';
+    for (int index = start + 1; matches && index < end; index++) {
+      matches = bytes[index] >= '0' && bytes[index] <= '9';
+    }
+    return matches;
   }
 
   /** Returns whether a spreadsheet may split fields at {@code character} as well as at commas. */
