@@ -2,11 +2,12 @@ package dev.skipline.core.regex;
 
 import dev.skipline.core.regex.Regex.Scan;
 import dev.skipline.core.regex.RegexNode.Repetition;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.Utf8Text;
-import java.util.ArrayList;
+import dev.skipline.core.vector.ScratchArrays;
+import dev.skipline.core.vector.TextVector;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * into the text's array.
  */
 public final class RegexMatcher {
-  private static final int MAX_RECENT_AUTOMATA = 12;
+  /** The failed greedy attempts per text, which keeps the time linear in its length. */
+  private static final int MAX_FAILED_ATTEMPTS = 8;
 
-  private record RecentAutomaton(RegexNode node, int skippedCount, Scan scan, Dfa automaton) {}
+  /** A greedy attempt does not check for cancellation. */
+  private static final int MAX_GREEDY_TEXT_BYTES = 1 << 14;
 
-  private final List<RecentAutomaton> recentAutomata = new ArrayList<>(0);
   private final Regex regex;
   private final Subject text = new Subject();
 
@@ -29,6 +31,10 @@ public final class RegexMatcher {
   private final Dfa forward;
 
   private @Nullable Dfa backward;
+
+  private final boolean isAnchoredAtEnd;
+  private final @Nullable GreedyProgram program;
+  private int failedAttemptCount;
 
   /** The start and end of the match and then of each group; -1 for a group that took no part. */
   private final int[] offsets;
@@ -43,10 +49,14 @@ public final class RegexMatcher {
   private int searchStart;
   private boolean hasGroupOffsets;
 
-  RegexMatcher(Regex regex) {
+  /** {@code program} is that of {@code regex}, or null to use only the automata. */
+  RegexMatcher(Regex regex, @Nullable GreedyProgram program) {
     this.regex = regex;
     forward = regex.getAutomaton(regex.root, 0, Scan.FORWARD);
     offsets = new int[2 * regex.getGroupCount() + 2];
+    Arrays.fill(offsets, -1);
+    isAnchoredAtEnd = regex.isAnchoredAtEnd();
+    this.program = program;
   }
 
   /** Starts on the text {@code bytes[start..end)}. */
@@ -59,7 +69,38 @@ public final class RegexMatcher {
     text.start = start;
     text.end = end;
     hasStarts = false;
+    failedAttemptCount = isAnchoredAtEnd ? MAX_FAILED_ATTEMPTS : 0;
     searchStart = start;
+  }
+
+  /**
+   * Returns {@code group} of the first match in each row, which shares the bytes of {@code rows}.
+   * It is NULL without a match or if the group took no part in it.
+   */
+  public TextVector extractGroup(TextVector rows, int count, int group) {
+    int[] starts = ScratchArrays.takeUninitializedInts(count);
+    int[] ends = ScratchArrays.takeUninitializedInts(count);
+    boolean[] nulls = new boolean[count];
+    int[] results =
+        program == null || (isAnchoredAtEnd && !regex.isAnchoredAtStart())
+            ? null
+            : program.matchRows(rows, count, regex.isAnchoredAtStart(), group, starts, ends);
+    for (int row = 0; row < count; row++) {
+      int result = results == null ? GreedyProgram.UNDECIDED : results[row];
+      if (result == GreedyProgram.UNDECIDED && !rows.isNull(row)) {
+        Cancellation.checkCurrent(row);
+        setText(rows.bytes(), rows.starts()[row], rows.ends()[row]);
+        result = findNext() ? getEnd(0) : GreedyProgram.NO_MATCH;
+        starts[row] = result < 0 ? -1 : getStart(group);
+        ends[row] = result < 0 ? -1 : getEnd(group);
+      }
+      if ((result | starts[row]) < 0 || rows.isNull(row)) {
+        nulls[row] = true;
+        starts[row] = 0;
+        ends[row] = 0;
+      }
+    }
+    return new TextVector(count, rows.bytes(), starts, ends, nulls);
   }
 
   /** Makes the next match start at or after {@code offset}. Constraints still see earlier text. */
@@ -69,17 +110,45 @@ public final class RegexMatcher {
 
   /** Finds the next match. After an empty match, the search moves on by one character. */
   public boolean findNext() {
-    int start = regex.isAnchored ? searchStart : findNextStart();
-    int end =
-        start > (regex.isAnchored ? text.start : text.end)
-            ? -1
-            : forward.findForwardEnd(text, start, text.end, regex.root.prefersShortest());
-    if (end < 0) {
+    GreedyProgram greedy = text.end - text.start <= MAX_GREEDY_TEXT_BYTES ? program : null;
+    boolean isAnchored = regex.isAnchoredAtStart();
+    for (int from = searchStart;
+        greedy != null
+            && !isAnchored
+            && from <= text.end
+            && failedAttemptCount < MAX_FAILED_ATTEMPTS; ) {
+      int start = greedy.findCandidate(text, from);
+      if (start >= text.end) {
+        return false;
+      }
+      int end = start < 0 ? GreedyProgram.UNDECIDED : matchGreedily(greedy, start);
+      if (end >= 0) {
+        return acceptMatch(start, end, true);
+      }
+      failedAttemptCount += end == GreedyProgram.UNDECIDED ? MAX_FAILED_ATTEMPTS : 1;
+      from = start + 1;
+    }
+    int start = isAnchored ? searchStart : findNextStart();
+    if (start > (isAnchored ? text.start : text.end)) {
       return false;
     }
+    int end = greedy == null ? GreedyProgram.UNDECIDED : matchGreedily(greedy, start);
+    boolean hasGroups = end != GreedyProgram.UNDECIDED;
+    if (!hasGroups) {
+      end = forward.findForwardEnd(text, start, text.end, regex.root.prefersShortest());
+    }
+    return end >= 0 && acceptMatch(start, end, hasGroups);
+  }
+
+  private int matchGreedily(GreedyProgram greedy, int start) {
+    Dfa.checkCancellation(text, text.end - start);
+    return greedy.findMatchEnd(text, start, offsets);
+  }
+
+  private boolean acceptMatch(int start, int end, boolean hasGroups) {
     offsets[0] = start;
     offsets[1] = end;
-    hasGroupOffsets = false;
+    hasGroupOffsets = hasGroups;
     searchStart = end == start ? end + 1 : end;
     return true;
   }
@@ -91,7 +160,9 @@ public final class RegexMatcher {
   private int findNextStart() {
     if (!hasStarts) {
       if (backward == null) {
-        backward = regex.getAutomaton(regex.root, 0, Scan.UNANCHORED_BACKWARD);
+        backward =
+            regex.getAutomaton(
+                regex.root, 0, isAnchoredAtEnd ? Scan.BACKWARD : Scan.UNANCHORED_BACKWARD);
       }
       shortTextStarts =
           text.end - text.start <= Dfa.MAX_SHORT_TEXT_BYTES
@@ -228,18 +299,8 @@ public final class RegexMatcher {
     }
   }
 
-  /** Finding an automaton in the expression's shared cache would take longer than a short scan. */
   private Dfa getAutomaton(RegexNode node, int skippedCount, Scan scan) {
-    for (RecentAutomaton recent : recentAutomata) {
-      if (recent.node == node && recent.skippedCount == skippedCount && recent.scan == scan) {
-        return recent.automaton;
-      }
-    }
-    Dfa automaton = regex.getAutomaton(node, skippedCount, scan);
-    if (recentAutomata.size() < MAX_RECENT_AUTOMATA) {
-      recentAutomata.add(new RecentAutomaton(node, skippedCount, scan, automaton));
-    }
-    return automaton;
+    return text.getAutomaton(regex, node, skippedCount, scan);
   }
 
   private boolean matchesRange(RegexNode node, int start, int end) {

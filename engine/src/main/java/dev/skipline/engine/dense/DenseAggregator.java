@@ -1,13 +1,14 @@
 package dev.skipline.engine.dense;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.StateType;
-import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import dev.skipline.storage.encoding.KeyRange;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,12 +34,10 @@ public final class DenseAggregator {
   private static final int MIN_ROW_COUNT = 128;
   private static final int MIN_ROWS_PER_CODE = 4;
 
-  /** Up to this many codes are counted faster by one SIMD pass each than by a scalar pass. */
-  private static final int MAX_SIMD_COUNTED_CODES = 12;
-
   private final Aggregator aggregator;
   private final UnaryOperator<int[]> groupsByCodes;
   private final List<SlotAccumulator> accumulators = new ArrayList<>();
+  private final SlotRows rows = new SlotRows();
   private int[] inputs = {};
   private boolean supportsInputs = true;
   private int codeCount;
@@ -51,9 +50,12 @@ public final class DenseAggregator {
   private long offeredRowCount;
 
   /** A sum, which counts the rows for free. */
-  private @Nullable LongSumSlots countingSum;
+  private @Nullable RowCounter countingSum;
 
-  private long[] packedCounts = {};
+  private long[] rowCounts = {};
+
+  /** The row count of each code at the last {@link #listRecentGroups}; empty before it. */
+  private long[] listedCounts = LongArrays.EMPTY_ARRAY;
 
   /**
    * {@code groupsByCodes} returns the group ID of each code, at the front of an array that it may
@@ -62,6 +64,11 @@ public final class DenseAggregator {
   public DenseAggregator(Aggregator aggregator, UnaryOperator<int[]> groupsByCodes) {
     this.aggregator = aggregator;
     this.groupsByCodes = groupsByCodes;
+  }
+
+  /** Whether sums by so few codes are computed in SIMD lanes. */
+  public static boolean hasMaskedPasses(int codeCount) {
+    return codeCount <= SlotRows.MAX_MASKED_CODES;
   }
 
   /**
@@ -101,6 +108,11 @@ public final class DenseAggregator {
         countingSum = accumulator instanceof LongSumSlots sum ? sum : countingSum;
       }
     }
+    for (SlotAccumulator accumulator : accumulators) {
+      if (countingSum == null && accumulator instanceof DoubleSumSlots sum) {
+        countingSum = sum.startCounting();
+      }
+    }
     supportsInputs = accumulators.size() == inputs.length;
   }
 
@@ -132,8 +144,9 @@ public final class DenseAggregator {
       accumulator.resetSlots(codeCount * replicaCount);
     }
     if (countingSum == null) {
-      packedCounts = SlotAccumulator.fillSlots(packedCounts, codeCount * replicaCount, 0);
+      rowCounts = SlotAccumulator.fillSlots(rowCounts, codeCount * replicaCount, 0);
     }
+    listedCounts = LongArrays.EMPTY_ARRAY;
   }
 
   /**
@@ -143,49 +156,73 @@ public final class DenseAggregator {
    * @param values the values of each input; no column for {@code count(*)}
    */
   public boolean addRows(int @Nullable [] codes, int rowCount, List<Batch> values) {
-    boolean hasValues = false;
+    List<SlotArgument> arguments = new ArrayList<>(values.size());
+    values.forEach(batch -> arguments.add(() -> batch));
+    return addArguments(codes, rowCount, arguments);
+  }
+
+  /** Like {@link #addRows}, and reads each argument in the narrowest form that it has. */
+  public boolean addArguments(int @Nullable [] codes, int rowCount, List<SlotArgument> arguments) {
+    rows.beginBlock(codes, rowCount, codeCount, replicaCount);
+    @Nullable Batch[] values = new Batch[inputs.length];
     for (int input = 0; input < inputs.length; input++) {
-      for (Vector vector : values.get(input).columns()) {
-        if (!accumulators.get(input).acceptsValues(vector)) {
+      KeyRange range = arguments.get(input).findKeyRange();
+      if (range == null || !accumulators.get(input).acceptsOffsets(range, rows)) {
+        Batch batch = arguments.get(input).readValues();
+        if (!batch.columns().stream().allMatch(accumulators.get(input)::acceptsValues)) {
           return false;
         }
-        hasValues = true;
+        values[input] = batch;
       }
     }
-    long countUnit = 1L << LongSumSlots.COUNT_SHIFT;
-    boolean needsCount = countingSum == null;
-    if (needsCount && codes != null && codeCount <= MAX_SIMD_COUNTED_CODES) {
-      for (int code = 0, remaining = rowCount; remaining > 0; code++) {
-        int count =
-            code == codeCount - 1 ? remaining : DenseKernels.countEqual(codes, rowCount, code);
-        packedCounts[code * replicaCount] += count * countUnit;
-        remaining -= count;
-      }
-      needsCount = false;
-    }
-    if (codes != null && replicaCount > 1 && (needsCount || hasValues)) {
-      DenseKernels.spreadOverReplicas(codes, rowCount, replicaCount);
-    }
-    if (needsCount) {
-      DenseKernels.addConstant(codes, rowCount, countUnit, packedCounts);
+    if (inputs.length == 0) {
+      rows.markCodes(rowCounts);
+    } else if (countingSum == null) {
+      rows.addRowCounts(rowCounts);
     }
     for (int input = 0; input < inputs.length; input++) {
-      for (Vector vector : values.get(input).columns()) {
-        accumulators.get(input).addValues(codes, vector);
+      SlotArgument argument = arguments.get(input);
+      Batch batch = values[input];
+      if (batch == null) {
+        accumulators
+            .get(input)
+            .addOffsets(rows, argument.readOffsets(), requireNonNull(argument.findKeyRange()));
+      } else if (!batch.columns().isEmpty()) {
+        accumulators.get(input).addValues(rows, batch.getColumn(0));
       }
     }
     return true;
   }
 
-  /** Moves the states to the aggregator, and returns the IDs of their groups. */
-  public int[] flushStates() {
-    offeredRowCount = 0;
-    return mergeSlots();
+  private long countRows(int code) {
+    return countingSum == null
+        ? OccupiedCodes.sumRange(rowCounts, code * replicaCount, replicaCount)
+        : countingSum.countRows(code * replicaCount, replicaCount);
   }
 
-  private int[] mergeSlots() {
+  /** Returns the groups of the rows that were added since the last call or flush. */
+  public int[] listRecentGroups() {
+    listedCounts = LongArrays.grow(listedCounts, codeCount);
+    int[] codes = new int[codeCount];
+    int count = 0;
+    for (int code = 0; code < codeCount; code++) {
+      long rowCount = countRows(code);
+      codes[count] = code;
+      count += (int) ((listedCounts[code] - rowCount) >>> 63);
+      listedCounts[code] = rowCount;
+    }
+    return Arrays.copyOf(groupsByCodes.apply(Arrays.copyOf(codes, count)), count);
+  }
+
+  /** Moves the states to the aggregator. */
+  public void flushStates() {
+    offeredRowCount = 0;
+    mergeSlots();
+  }
+
+  private void mergeSlots() {
     if (heldRowCount == 0) {
-      return IntArrays.EMPTY_ARRAY;
+      return;
     }
     heldRowCount = 0;
     OccupiedCodes occupied = findOccupiedCodes();
@@ -196,22 +233,19 @@ public final class DenseAggregator {
           groupIds,
           new Batch(occupied.getCount(), accumulators.get(input).buildStates(occupied)));
     }
-    return groupIds;
   }
 
   private OccupiedCodes findOccupiedCodes() {
-    long[] packed = countingSum == null ? packedCounts : countingSum.getPackedSums();
     int[] codes = new int[codeCount];
-    long[] rowCounts = new long[codeCount];
+    long[] codeRowCounts = new long[codeCount];
     int count = 0;
     for (int code = 0; code < codeCount; code++) {
-      long total = OccupiedCodes.sumRange(packed, code * replicaCount, replicaCount);
-      long rowCount = (total + (1L << (LongSumSlots.COUNT_SHIFT - 1))) >>> LongSumSlots.COUNT_SHIFT;
+      long rowCount = countRows(code);
       codes[count] = code;
-      rowCounts[count] = rowCount;
+      codeRowCounts[count] = rowCount;
       count += (int) (-rowCount >>> 63);
     }
     return new OccupiedCodes(
-        Arrays.copyOf(codes, count), Arrays.copyOf(rowCounts, count), replicaCount);
+        Arrays.copyOf(codes, count), Arrays.copyOf(codeRowCounts, count), replicaCount);
   }
 }

@@ -1,11 +1,14 @@
 package dev.skipline.engine.dense;
 
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.DoubleFormat;
+import dev.skipline.storage.encoding.KeyRange;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,12 @@ final class ExtremeSlots extends SlotAccumulator {
   private long[] extremes = {};
   private long[] sortKeys = {};
 
+  /** The format of {@link #extremeKeys}; null if they are not in use. */
+  private @Nullable DoubleFormat keyFormat;
+
+  /** Like {@link #extremes}, for undecoded doubles; the least long in a slot without a row. */
+  private long[] extremeKeys = {};
+
   ExtremeSlots(DataType type, boolean isMaximum) {
     this.type = type;
     inversion = isMaximum ? 0 : -1;
@@ -29,6 +38,50 @@ final class ExtremeSlots extends SlotAccumulator {
   void resetSlots(int count) {
     super.resetSlots(count);
     extremes = fillSlots(extremes, count, Long.MIN_VALUE);
+    keyFormat = null;
+  }
+
+  /** Each change of the format visits all slots, which a chunk with few rows does not repay. */
+  @Override
+  boolean acceptsOffsets(KeyRange range, SlotRows rows) {
+    return range.format() == null
+        || (range.hasDecimals()
+            && (range.format().equals(keyFormat) || getSlotCount() <= 4 * rows.getRowCount()));
+  }
+
+  @Override
+  void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
+    if (range.format() != null && !range.format().equals(keyFormat)) {
+      mergeKeys();
+      keyFormat = range.format();
+      extremeKeys = fillSlots(extremeKeys, getSlotCount(), Long.MIN_VALUE);
+    }
+    long[] states = range.format() == null ? extremes : extremeKeys;
+    int[] slots = rows.getSlots();
+    if (slots == null) {
+      int offset = OffsetKernels.findExtreme(offsets, rows.getRowCount(), (int) inversion);
+      states[0] = Math.max(states[0], range.getKey(offset) ^ inversion);
+      return;
+    }
+    // Inverting a key negates it and subtracts 1, so the inverted keys are evenly spaced too.
+    OffsetKernels.keepGreatest(
+        slots,
+        offsets,
+        rows.getRowCount(),
+        inversion == 0 ? range.step() : -range.step(),
+        range.first() ^ inversion,
+        states);
+  }
+
+  private void mergeKeys() {
+    DoubleFormat format = keyFormat;
+    for (int slot = 0; format != null && slot < getSlotCount(); slot++) {
+      if (extremeKeys[slot] != Long.MIN_VALUE) {
+        double value = format.decodeKey(extremeKeys[slot] ^ inversion);
+        extremes[slot] = Math.max(extremes[slot], SortKeys.fromDouble(value) ^ inversion);
+      }
+    }
+    keyFormat = null;
   }
 
   @Override
@@ -52,6 +105,7 @@ final class ExtremeSlots extends SlotAccumulator {
 
   @Override
   List<Vector> buildStates(OccupiedCodes occupied) {
+    mergeKeys();
     long[] valueCounts = countValues(occupied);
     long[] keys = new long[valueCounts.length];
     boolean[] nulls = new boolean[keys.length];
