@@ -8,9 +8,11 @@ whichever thread submits work. On a broker, `SplitSpool` submits to the RPC work
 
 | Option | Verdict |
 |---|---|
-| Submit through a thread of normal priority | Covers the RPC workers only. Any unpark of a virtual thread can start a carrier. |
+| Submit through a thread of normal priority | Built for the RPC workers (`SharedThreadPool`). It cannot cover carriers, which any unpark of a virtual thread can start, so a statement's catalog read now has a platform thread instead. |
 | `SCHED_RESET_ON_FORK` | Resets only negative nice values. |
 | Restore the priority when a shared thread starts | Needs `CAP_SYS_NICE` or a raised `RLIMIT_NICE`. |
 | Run write tasks in `CpuScheduler` as the background group, without nice | Removes the cause. Not built: the encoders need preemption points, and journal/load-interference.md must be measured again. |
 
-**Test.** `ThreadPriorityTest` is expected to fail.
+**Left.** A broker prunes over 1,024 parts on the common pool, and reads system tables on virtual threads.
+
+**Test.** `ThreadPriorityTest` passes for the RPC workers, and is expected to fail for the common pool.

@@ -16,7 +16,6 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
-import dev.skipline.core.task.Cancellation;
 import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
 import dev.skipline.ingest.learning.WorkloadReporter;
@@ -112,7 +111,7 @@ public final class Broker implements Database, AutoCloseable {
 
   @Override
   public Snapshot openSnapshot(QueryContext context) {
-    return createSnapshot(Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close));
+    return createSnapshot(catalog.readStateUnlessCanceled());
   }
 
   Snapshot createSnapshot(CatalogLease lease) {

@@ -1,12 +1,10 @@
 package dev.skipline.broker;
 
-import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
-import dev.skipline.core.task.Cancellation;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.SessionDatabase;
@@ -22,8 +20,7 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
     implements SessionDatabase {
   @Override
   public Snapshot openSnapshot(QueryContext context) {
-    return broker.createSnapshot(
-        Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close));
+    return broker.createSnapshot(catalog.readStateUnlessCanceled());
   }
 
   @Override

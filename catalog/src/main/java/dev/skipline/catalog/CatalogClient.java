@@ -32,9 +32,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -67,6 +70,20 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("catalog-renewer").daemon().factory());
 
+  /**
+   * Runs the reads of statements. A virtual thread would cost three more wake-ups, and its carrier
+   * may have inherited the low priority of a load.
+   */
+  private final ThreadPoolExecutor reader =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("catalog-reader").daemon().factory(),
+          (readAfterClose, _) -> Thread.startVirtualThread(readAfterClose));
+
   // Guarded by this.
   private final SortedMultiset<Long> leasedPositions = TreeMultiset.create();
   private CompletableFuture<Empty> runningRead = CompletableFuture.completedFuture(Empty.INSTANCE);
@@ -94,6 +111,9 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     this.state = state;
     this.broker = broker;
     connection = new CatalogConnection(rpc, members, RETRY_INTERVAL);
+    if (broker != null) {
+      reader.prestartCoreThread();
+    }
     var _ =
         renewer.scheduleWithFixedDelay(
             FatalErrors.guardPeriodicTask(this::renewLeases),
@@ -108,6 +128,20 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       awaitCancelableRead();
     } else {
       awaitFreshRead();
+    }
+    return leaseCachedState();
+  }
+
+  /** Like {@link #readState}, but stops waiting as soon as this thread's task is canceled. */
+  public CatalogLease readStateUnlessCanceled() {
+    long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+    CompletableFuture<Empty> read = startNextRead(reader);
+    Cancellation.awaitCurrent(read.exceptionally(_ -> Empty.INSTANCE));
+    if (read.isCompletedExceptionally()) {
+      SqlException error = SqlException.from(read.exceptionNow());
+      Cancellation.awaitCurrent(
+          CompletableFuture.runAsync(
+              () -> retryRead(error, deadlineNanos), Thread::startVirtualThread));
     }
     return leaseCachedState();
   }
@@ -257,10 +291,14 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     }
   }
 
-  /** A shared read ends at its first caller's deadline, so a later caller retries until its own. */
   private void awaitFreshRead() {
     long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
-    SqlException error = joinNextRead();
+    retryRead(joinNextRead(), deadlineNanos);
+  }
+
+  /** A shared read ends at its first caller's deadline, so a later caller retries until its own. */
+  private void retryRead(@Nullable SqlException firstError, long deadlineNanos) {
+    SqlException error = firstError;
     while (error != null) {
       if (error.getState() != SqlState.CLUSTER_UNAVAILABLE
           || Thread.currentThread().isInterrupted()
@@ -285,33 +323,37 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     }
   }
 
-  /**
-   * Returns the failure of the next read, or null. Its first caller runs it, once the running read
-   * has ended.
-   */
+  /** Returns the failure of the next read, or null. */
   private @Nullable SqlException joinNextRead() {
-    CompletableFuture<Empty> read;
-    CompletableFuture<Empty> predecessor = null;
-    synchronized (this) {
-      if (nextRead == null) {
-        nextRead = new CompletableFuture<>();
-        predecessor = runningRead;
-      }
-      read = nextRead;
-    }
-    if (predecessor != null) {
-      runRead(read, predecessor);
-    }
     try {
-      read.join();
+      startNextRead(Runnable::run).join();
       return null;
     } catch (CompletionException failure) {
       return SqlException.from(failure);
     }
   }
 
-  private void runRead(CompletableFuture<Empty> read, CompletableFuture<Empty> predecessor) {
+  /**
+   * Returns a read that has not begun before this call. Its first caller has {@code executor} run
+   * it, once the running read has ended.
+   */
+  private CompletableFuture<Empty> startNextRead(Executor executor) {
+    CompletableFuture<Empty> read = new CompletableFuture<>();
+    CompletableFuture<Empty> predecessor;
+    synchronized (this) {
+      if (nextRead != null) {
+        return nextRead;
+      }
+      nextRead = read;
+      predecessor = runningRead;
+    }
     long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+    executor.execute(() -> runRead(read, predecessor, deadlineNanos));
+    return read;
+  }
+
+  private void runRead(
+      CompletableFuture<Empty> read, CompletableFuture<Empty> predecessor, long deadlineNanos) {
     predecessor.exceptionally(_ -> Empty.INSTANCE).join();
     synchronized (this) {
       runningRead = read;
@@ -401,5 +443,6 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   @Override
   public void close() {
     renewer.shutdownNow();
+    reader.shutdown();
   }
 }

@@ -98,6 +98,11 @@ public final class SessionCatalog implements Catalog {
     return addSteps(client.readState());
   }
 
+  /** See {@link CatalogClient#readStateUnlessCanceled}. */
+  public CatalogLease readStateUnlessCanceled() {
+    return addSteps(client.readStateUnlessCanceled());
+  }
+
   /** Like {@link #readState}, but it may lack the latest commits. */
   public CatalogLease leaseCachedState() {
     return addSteps(client.leaseCachedState());

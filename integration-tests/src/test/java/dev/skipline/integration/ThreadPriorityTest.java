@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
 class ThreadPriorityTest {
@@ -29,10 +30,11 @@ class ThreadPriorityTest {
   }
 
   @Test
-  @ExpectedFailure("K24")
   void sharedThreadsThatALoadStartsHaveNormalPriority() throws IOException {
     int normalNiceValue = readNiceValue();
     assumeTrue(normalNiceValue < 10, "a load cannot lower its priority further");
+    // A node creates the pool when it starts.
+    RpcServer.runBlocking(() -> true).join();
     CyclicBarrier barrier = new CyclicBarrier(TASK_COUNT);
     List<CompletableFuture<Integer>> niceValues = new ArrayList<>();
     ThreadPriority.runAtLowPriority(
@@ -48,5 +50,20 @@ class ThreadPriorityTest {
         });
     assertThat(niceValues.stream().map(CompletableFuture::join).distinct())
         .containsExactly(normalNiceValue);
+  }
+
+  /** The carriers of virtual threads inherit the priority in the same way. */
+  @Test
+  @ExpectedFailure("K24")
+  void commonPoolThreadsThatALoadStartsHaveNormalPriority() throws IOException {
+    int normalNiceValue = readNiceValue();
+    assumeTrue(normalNiceValue < 10, "a load cannot lower its priority further");
+    CompletableFuture<Integer> niceValue = new CompletableFuture<>();
+    ThreadPriority.runAtLowPriority(
+        "load",
+        () -> {
+          var _ = ForkJoinPool.commonPool().submit(() -> niceValue.complete(readNiceValue()));
+        });
+    assertThat(niceValue.join()).isEqualTo(normalNiceValue);
   }
 }

@@ -1,6 +1,7 @@
 package dev.skipline.rpc;
 
 import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.task.SharedThreadPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -29,8 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** One end of a connection. It copies each payload once, into an array of its final size. */
 abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
   /** Runs blocking handlers and decodes large frames. */
-  static final Executor WORKERS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-worker-", 0).daemon().factory());
+  static final Executor WORKERS = new SharedThreadPool("rpc-worker");
 
   private static final String TLS_PROTOCOL = "TLSv1.3";
   private static final List<String> TLS_CIPHERS = List.of("TLS_AES_128_GCM_SHA256");
