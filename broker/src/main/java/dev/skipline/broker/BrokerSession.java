@@ -1,6 +1,7 @@
 package dev.skipline.broker;
 
 import dev.skipline.catalog.SessionCatalog;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
@@ -12,6 +13,7 @@ import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +41,8 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
-  public SessionDatabase openSession() {
-    return broker.openSession();
+  public SessionDatabase openSession(Consumer<SqlException> terminateSession) {
+    return broker.openSession(terminateSession);
   }
 
   @Override
@@ -51,6 +53,11 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   @Override
   public void stageChanges(long loadVersion, Runnable action) {
     catalog.stageChanges(loadVersion, action);
+  }
+
+  @Override
+  public void recordCopy(Set<Long> tableIds, long loadVersion) {
+    catalog.recordCopy(tableIds, loadVersion);
   }
 
   @Override
