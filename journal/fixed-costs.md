@@ -32,7 +32,8 @@ C1 alone wins the first minutes, but has no vector or cipher intrinsics, and its
 collectors are alike. No compiler flag or collector changed.
 
 **A local cluster's heaps shrank.** They start at up to 3 GB, but lacked the `MaxHeapFreeRatio=100` of `server`. G1 shrank a storage node's heap to
-1.1 GB, and then started a marking cycle at every third collection. GCRESULT
+1.1 GB, and then started a marking cycle at every third collection. With that flag, in the BI run of the next section, it marked 9 times instead of
+32, and its collector took 4.3 s instead of 8.6. A broker's took 0.5 s instead of 1.7.
 
 ## Identical work ran once per broker
 
@@ -50,7 +51,16 @@ the exchange, and the later scans of top-N plans. Each broker ran them itself, o
 | **Share the results of shapes that are new or have cost 10 ms, with a claim** | Chosen. The claim's fields are hints, so an older node only misses. |
 | Key results by day, load and row revision, so that compaction keeps them | Not built. Repeats at a new version took 0.1% of the blend's CPU, and a mistake would be a wrong answer. |
 
-REPEATRESULT
+The BI mix at 14/s for 60 s on two new brokers, with a load every 20 s and learning off. One run each of the same 831 queries:
+
+| Storage CPU s | Before | After |
+|---|---|---|
+| First run of a text | 56.2 | 61.8 |
+| About 40 repeats at a new load version | 0.07 | 0.04 |
+| About 310 repeats at the same version | **16.0** | **2.5** |
+
+Runs are ordered by their start, so a text whose second arrival won the claim counts as a repeat. After a load, repeated texts already scanned only
+the new parts, unless they merge on storage nodes.
 
 Waiters first gave up after 20 s. Under overload the owner took longer, so duplicates started when they hurt most. They now wait a minute.
 
