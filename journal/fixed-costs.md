@@ -94,7 +94,16 @@ A probe of a segment read three blocks, visited each chunk, and called `statx` t
 segment now keeps its filters' directory and the checksums of its segment filter, so a probe reads one block, and needs no `statx` if that block
 rules the segment out. With 1,500 segments, `statx` had been 41% of the node.
 
-LOOKUPRESULT
+A table of 1,500 daily parts of 4,200 rows, after a warm-up, with learning off. Two alternating rounds of three 3 s intervals, in CPU ms a query:
+
+| Query | Storage, before | After | Broker, before | After |
+|---|---|---|---|---|
+| An absent key in every segment, 100/s | 7.6 to 7.9 | **3.7 to 4.2** | 4.9 to 5.4 | 4.6 to 5.4 |
+| One hour of one segment, 1,000/s | 0.23 to 0.29 | 0.23 to 0.27 | 0.88 to 0.93 | 0.87 to 1.05 |
+
+Without the `statx` change, the first cell was 6.4 to 7.1 in one round. A small request on a warm node was already below the target of 0.3 ms. Two
+changes aimed at the second row gained nothing measurable: one dynamic call per encoded field instead of three, and a platform thread for the
+catalog read, which stays for [its priority](bugs/K24-shared-threads-inherit-nice.md).
 
 The broker still takes 3 to 5 µs for each part, mostly in cache misses on synopses and in encoding the request.
 
@@ -112,7 +121,18 @@ gain nothing for scans and 2.5 times for single values. It was not built.
 
 ## Results to clients
 
-OUTPUTRESULT
+Twelve hours of all 40 columns, and 3,000 cached counts on one connection. The last two of three runs, before the fix below:
+
+| Path | Large: seconds | Large: broker CPU s | Small: broker CPU ms a query |
+|---|---|---|---|
+| `SELECT`, text | 2.1 | 1.1 to 1.2 | 1.0 to 1.2 |
+| `COPY TO`, text, CSV or binary | 1.4 to 1.7 | 1.1 to 1.5 | 0.8 |
+| `COPY TO`, Parquet | 2.5 | 2.3 | |
+| HTTP, JSON | 2.2 | 1.8 | 1.4 to 1.5 |
+| HTTP, CSV | 2.9 to 3.2 | 2.3 to 2.4 | |
+
+HTTP's CSV escapes formulas. Every text field took the quoting path, and every phone number two regular expressions. Without both, the broker
+takes 1.3 to 1.7 s instead of 1.8 to 2.2 in two alternating rounds, for the same lines.
 
 ## Not done
 
