@@ -6,6 +6,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.join.ArrayElements;
 import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.join.KeyLookup;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
 import java.util.List;
@@ -96,12 +97,22 @@ final class LookupCodes implements CodedValues {
   public void readCodes(RowBlock block, int[] codes) {
     int[] mapped = codesByKeyCode;
     if (keyCodes == null || mapped == null) {
-      lookup.findCodes(key.readTransient(block), codes);
+      probeRows(block, codes);
       return;
     }
     keyCodes.readCodes(block, codes);
     for (int row = 0, rowCount = block.getCount(); row < rowCount; row++) {
       codes[row] = mapped[codes[row]];
+    }
+  }
+
+  private void probeRows(RowBlock block, int[] codes) {
+    LongVector words = key.readNumericText(block);
+    if (words != null && lookup instanceof KeyLookup.Indexed indexed) {
+      NumericKeyIndex.of(indexed.keys()).findPositions(words, codes);
+      indexed.replacePositions(codes, words.size());
+    } else {
+      lookup.findCodes(key.readTransient(block), codes);
     }
   }
 
