@@ -26,6 +26,9 @@ public final class KeyWords implements AutoCloseable {
   private static final int MAX_DICTIONARY_VALUES = 1 << 16;
   private static final int MAX_DICTIONARY_BYTES = 2 << 20;
 
+  /** With more TEXT keys, each gets a share of the limits of so many. */
+  private static final int MAX_FULL_DICTIONARIES = 4;
+
   private final List<DataType> keyTypes;
   private final @Nullable TextWords[] words;
   private final List<MemoryReservation> reservations = new ArrayList<>();
@@ -43,7 +46,9 @@ public final class KeyWords implements AutoCloseable {
 
   private boolean hasWords(int key) {
     TextWords keyWords = words[key];
-    return keyWords != null && !keyWords.exceedsSize(MAX_DICTIONARY_VALUES, MAX_DICTIONARY_BYTES);
+    int divisor = Math.ceilDiv(reservations.size(), MAX_FULL_DICTIONARIES);
+    return keyWords != null
+        && !keyWords.exceedsSize(MAX_DICTIONARY_VALUES / divisor, MAX_DICTIONARY_BYTES / divisor);
   }
 
   /** Returns the words of {@code values} if the key has any, and otherwise {@code values}. */

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
@@ -32,8 +33,14 @@ final class GroupResultBuilder implements ResultBuilder {
   private static final int MIN_COLLECTED_ROW_BYTES = 2;
 
   private static final double MAX_SETTLED_NEW_SHARE = 0.25;
-  private static final int MIN_COLLECTING_GROUPS = 2048;
+  private static final int MIN_LARGE_GROUPS = 2048;
   private static final long MIN_COLLECTED_BYTES = 4 << 20;
+
+  /** So do wide groups that hardly repeat, at this size. */
+  private static final long MAX_UNIQUE_TABLE_BYTES = 16 << 20;
+
+  /** A table gets at most about this many key values before its size is checked. */
+  private static final int MAX_PIECE_VALUES = 1 << 20;
 
   /** Larger batches hold collected values, which a merge on this node would hardly shrink. */
   private static final long MAX_MERGED_BATCH_BYTES = 32 << 20;
@@ -136,6 +143,21 @@ final class GroupResultBuilder implements ResultBuilder {
 
     @Override
     public void collectRows(FileId segmentId, RowSelection selection) {
+      int piecePageCount = MAX_PIECE_VALUES / ColumnChunk.PAGE_ROWS / Math.max(1, aggregator.getKeys().size());
+      if (!allowsPartitions || skipsTables || piecePageCount >= Long.SIZE) {
+        addRows(selection);
+        return;
+      }
+      RowSelection piece = new RowSelection();
+      for (long pages = selection.getPages(); pages != 0; ) {
+        long piecePages = Long.expand(-1L >>> -Math.max(1, piecePageCount), pages);
+        pages &= ~piecePages;
+        piece.copyPages(selection, piecePages);
+        addRows(piece);
+      }
+    }
+
+    private void addRows(RowSelection selection) {
       if (skipsTables) {
         moveGroups().addRows(selection);
         return;
@@ -147,6 +169,11 @@ final class GroupResultBuilder implements ResultBuilder {
         if (groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
           exceedsGroupLimit = true;
         }
+      } else if (groupCount >= MIN_LARGE_GROUPS
+          && rowCount < 2L * groupCount
+          && aggregator.estimateBytes() >= MAX_UNIQUE_TABLE_BYTES) {
+        skipsTables = true;
+        moveGroups();
       } else if (rowCount - sampleStartRowCount >= GroupCounts.MIN_SAMPLE_ROWS) {
         evaluateSample();
       }
@@ -158,7 +185,7 @@ final class GroupResultBuilder implements ResultBuilder {
       long sampleRowCount = rowCount - sampleStartRowCount;
       double newShare = (double) (groupCount - sampleStartGroupCount) / sampleRowCount;
       boolean collectsRows =
-          groupCount >= MIN_COLLECTING_GROUPS
+          groupCount >= MIN_LARGE_GROUPS
               && newShare < MAX_SETTLED_NEW_SHARE
               && byteCount - sampleStartBytes >= MIN_COLLECTED_ROW_BYTES * sampleRowCount
               && byteCount >= MIN_COLLECTED_BYTES
