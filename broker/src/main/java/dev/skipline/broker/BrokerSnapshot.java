@@ -6,14 +6,18 @@ import dev.skipline.broker.cache.PlanResults;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.stage.StageBuilder;
+import dev.skipline.broker.table.LearningReader;
+import dev.skipline.broker.table.SuspendedProjections;
 import dev.skipline.broker.table.SynopsisStatistics;
 import dev.skipline.broker.table.TableReader;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.Plan;
+import dev.skipline.planner.access.workload.WorkloadLog;
 import dev.skipline.planner.database.BrokerPlans;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
@@ -33,7 +37,9 @@ record BrokerSnapshot(
     RemotePartStorage storage,
     ResultCache cache,
     PlanCosts planCosts,
-    TopGroupsHistory history)
+    TopGroupsHistory history,
+    WorkloadLog workload,
+    SuspendedProjections suspensions)
     implements Snapshot {
   @Override
   public long getLoadVersion() {
@@ -46,6 +52,16 @@ record BrokerSnapshot(
   }
 
   @Override
+  public Namespace getNamespace() {
+    return lease.getState().namespace();
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return lease.getState().featureLevel();
+  }
+
+  @Override
   public Map<String, User> getUsers() {
     return lease.getState().users();
   }
@@ -55,8 +71,18 @@ record BrokerSnapshot(
     return createReader(query, context).executeQuery();
   }
 
-  private TableReader createReader(TableQuery query, QueryContext context) {
-    return new TableReader(query, storage, cache, history, context);
+  private LearningReader createReader(TableQuery query, QueryContext context) {
+    LearningReader reader =
+        new LearningReader(
+            query,
+            (planned, observer) ->
+                new TableReader(planned, storage, cache, history, context, observer),
+            suspensions,
+            context);
+    if (lease.getState().isLearning()) {
+      reader.setLog(workload, lease.getState().learning());
+    }
+    return reader;
   }
 
   @Override

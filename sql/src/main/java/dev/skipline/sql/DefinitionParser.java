@@ -1,29 +1,42 @@
 package dev.skipline.sql;
 
+import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
+import dev.skipline.core.schema.LearnedProjection;
 import java.util.List;
-import java.util.Map;
 
 /** Parses CREATE, ALTER, DROP, RESTORE and PURGE, each after its first keyword. */
 final class DefinitionParser {
 
   private final TokenStream tokens;
   private final QueryParser queries;
+  private final NamespaceParser namespaces;
 
   DefinitionParser(TokenStream tokens, QueryParser queries) {
     this.tokens = tokens;
     this.queries = queries;
+    namespaces = new NamespaceParser(tokens, queries);
   }
 
   SqlStatement parseCreate() {
-    if (tokens.accept("table")) {
-      return parseCreateTable();
+    Boolean isTemporary = new WriteParser(tokens, queries).acceptTableKeywords();
+    if (isTemporary != null) {
+      return parseCreateTable(isTemporary);
     }
     if (tokens.accept("index")) {
       return parseCreateIndex();
     }
     if (tokens.accept("materialized", "view")) {
       return parseCreateMaterializedView();
+    }
+    if (tokens.accept("view")) {
+      return namespaces.parseCreateView(false);
+    }
+    if (tokens.accept("or", "replace", "view")) {
+      return namespaces.parseCreateView(true);
+    }
+    if (tokens.accept("schema")) {
+      return namespaces.parseCreateSchema();
     }
     if (tokens.accept("user")) {
       return new UserParser(tokens).parseCreateUser();
@@ -48,11 +61,21 @@ final class DefinitionParser {
       }
       return new SqlStatement.AlterSystem(name, OptionParser.parseValue(tokens));
     }
-    if (!tokens.accept("table")) {
+    RelationKind kind = namespaces.acceptRelationKind();
+    if (kind == null) {
       throw tokens.createUnsupportedError("ALTER ");
     }
     boolean ifExists = tokens.accept("if", "exists");
+    tokens.accept("only");
     RelationName table = tokens.readRelationName();
+    SqlStatement.RelationAction action = namespaces.acceptRelationAction();
+    if (action != null) {
+      return new SqlStatement.AlterRelation(kind, table, ifExists, action);
+    }
+    if (kind != RelationKind.TABLE) {
+      throw tokens.createUnsupportedError(
+          "ALTER " + Ascii.toUpperCase(kind.getSqlName()) + " ... ");
+    }
     SqlStatement statement = new SqlStatement.AlterTable(table, ifExists, parseTableAction());
     if (tokens.isAt(",")) {
       throw SqlErrors.createUnsupportedError("ALTER TABLE with more than one action");
@@ -68,24 +91,21 @@ final class DefinitionParser {
     if (tokens.accept("workload", "group")) {
       return new UserParser(tokens).parseDropGroup();
     }
-    RelationKind kind;
-    if (tokens.accept("table")) {
-      kind = RelationKind.TABLE;
-    } else if (tokens.accept("index")) {
-      kind = RelationKind.INDEX;
-      tokens.accept("concurrently");
-    } else if (tokens.accept("materialized", "view")) {
-      kind = RelationKind.MATERIALIZED_VIEW;
-    } else {
+    if (tokens.accept("schema")) {
+      return namespaces.parseDropSchemas();
+    }
+    RelationKind kind = namespaces.acceptRelationKind();
+    if (kind == null) {
       throw tokens.createUnsupportedError("DROP ");
     }
-    SqlStatement statement =
-        new SqlStatement.DropRelations(
-            kind, tokens.accept("if", "exists"), tokens.readList(tokens::readRelationName));
-    // A table's indexes and materialized views are always dropped with it.
-    tokens.rejectKeywords("restrict");
-    tokens.accept("cascade");
-    return statement;
+    if (kind == RelationKind.INDEX) {
+      tokens.accept("concurrently");
+    }
+    return new SqlStatement.DropRelations(
+        kind,
+        tokens.accept("if", "exists"),
+        tokens.readList(tokens::readRelationName),
+        namespaces.parseDropBehavior());
   }
 
   SqlStatement parseRestore() {
@@ -107,19 +127,15 @@ final class DefinitionParser {
     return id;
   }
 
-  private SqlStatement parseCreateTable() {
+  private SqlStatement parseCreateTable(boolean isTemporary) {
+    WriteParser writes = new WriteParser(tokens, queries);
     boolean ifNotExists = tokens.accept("if", "not", "exists");
-    RelationName name = tokens.readRelationName();
-    if (tokens.isAt("as")) {
-      throw tokens.createUnsupportedError("CREATE TABLE ");
+    RelationName name = writes.parseNewTableName(isTemporary);
+    if (writes.isAtTableAs()) {
+      return writes.parseTableAs(name, ifNotExists);
     }
     List<SqlStatement.ColumnDefinition> columns = tokens.readParenthesizedList(this::parseColumn);
-    tokens.rejectKeywords("partition", "inherits", "using");
-    return new SqlStatement.CreateTable(
-        name,
-        ifNotExists,
-        columns,
-        tokens.accept("with") ? OptionParser.parseOptions(tokens) : Map.of());
+    return new SqlStatement.CreateTable(name, ifNotExists, columns, writes.parseTableOptions(name));
   }
 
   private SqlStatement.ColumnDefinition parseColumn() {
@@ -127,17 +143,16 @@ final class DefinitionParser {
     rejectConstraint();
     String name = tokens.readIdentifier();
     TypeName type = TypeParser.parseType(tokens);
-    tokens.accept("null");
+    boolean isNotNull = !tokens.accept("null") && tokens.accept("not", "null");
     tokens.rejectKeywords("default", "generated", "collate");
     rejectConstraint();
-    return new SqlStatement.ColumnDefinition(name, type);
+    return new SqlStatement.ColumnDefinition(name, type, isNotNull);
   }
 
   private void rejectConstraint() {
-    if (tokens.acceptAny(
-        "not", "constraint", "primary", "unique", "check", "foreign", "references")) {
+    if (tokens.acceptAny("constraint", "primary", "unique", "check", "foreign", "references")) {
       throw SqlErrors.createUnsupportedError(
-          "a constraint (NOT NULL, PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY)");
+          "a constraint (PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY)");
     }
   }
 
@@ -178,22 +193,12 @@ final class DefinitionParser {
     if (tokens.isAt("(")) {
       throw SqlErrors.createUnsupportedError("a column list of a materialized view");
     }
-    Map<String, String> options =
-        tokens.accept("with") ? OptionParser.parseOptions(tokens) : Map.of();
-    for (String option : options.keySet()) {
-      if (!option.equals("timezone")) {
-        throw SqlErrors.createUnsupportedError("materialized view option " + option);
-      }
-    }
+    String timeZone = namespaces.parseViewOptions(RelationKind.MATERIALIZED_VIEW);
     tokens.expect("as");
     Token first = tokens.peekToken(0);
     SqlStatement statement =
         new SqlStatement.CreateMaterializedView(
-            name,
-            ifNotExists,
-            options.get("timezone"),
-            queries.parseQuery(),
-            tokens.getTextFrom(first));
+            name, ifNotExists, timeZone, queries.parseQuery(), tokens.getTextFrom(first));
     // pg_dump writes WITH NO DATA, but a view here always reflects its table.
     if (!tokens.accept("with", "no", "data")) {
       tokens.accept("with", "data");
@@ -201,16 +206,50 @@ final class DefinitionParser {
     return statement;
   }
 
+  private SqlStatement.TableAction parseLearnedMode(String name) {
+    tokens.expect("set");
+    for (LearnedProjection.Mode mode : LearnedProjection.Mode.values()) {
+      if (tokens.accept(Ascii.toLowerCase(mode.name()))) {
+        return new SqlStatement.AlterLearnedProjection(name, mode);
+      }
+    }
+    throw tokens.createSyntaxError();
+  }
+
+  private SqlStatement.TableAction parseAlterColumn() {
+    tokens.rejectKeywords("constraint");
+    tokens.accept("column");
+    String name = tokens.readIdentifier();
+    if (!tokens.accept("type") && !tokens.accept("set", "data", "type")) {
+      throw tokens.createUnsupportedError("this form of ALTER COLUMN ... ");
+    }
+    TypeName type = TypeParser.parseType(tokens);
+    tokens.rejectKeywords("collate", "using");
+    return new SqlStatement.AlterColumnType(name, type);
+  }
+
   private SqlStatement.TableAction parseTableAction() {
     if (tokens.accept("add")) {
       tokens.accept("column");
       return new SqlStatement.AddColumn(tokens.accept("if", "not", "exists"), parseColumn());
     }
+    if (tokens.accept("alter", "learned", "rollup") || tokens.accept("alter", "learned", "index")) {
+      return parseLearnedMode(tokens.readIdentifier());
+    }
     if (tokens.accept("discard", "lost", "files")) {
       return new SqlStatement.DiscardLostFiles();
     }
-    if (tokens.accept("drop", "load")) {
+    if (tokens.peekToken(2).kind() == Token.Kind.STRING && tokens.accept("drop", "load")) {
       return new SqlStatement.DropLoad(tokens.readString());
+    }
+    if (tokens.accept("drop")) {
+      tokens.rejectKeywords("constraint");
+      tokens.accept("column");
+      return new SqlStatement.DropColumn(
+          tokens.accept("if", "exists"), tokens.readIdentifier(), namespaces.parseCascade());
+    }
+    if (tokens.accept("alter")) {
+      return parseAlterColumn();
     }
     if (tokens.peekSymbol(1).equals("(") && tokens.accept("set")) {
       return new SqlStatement.SetOptions(OptionParser.parseOptions(tokens));

@@ -74,16 +74,9 @@ public final class SqlParser {
     return parseFully(sql, parser -> parser.queries.parseQuery());
   }
 
-  /** Returns {@code query}, which has no CTE, with the schema public before each table name. */
-  public static String qualifyTableNames(String query) {
-    QueryParser parser = new SqlParser(query).queries;
-    var _ = parser.parseQuery();
-    StringBuilder text = new StringBuilder(query);
-    for (int offset : parser.unqualifiedNameOffsets.descendingSet()) {
-      String separator = Character.isWhitespace(query.charAt(offset - 1)) ? "" : " ";
-      text.insert(offset, separator + RelationName.PUBLIC_SCHEMA + ".");
-    }
-    return text.toString();
+  public static ViewText parseViewText(String sql) {
+    return parseFully(
+        sql, parser -> new ViewText(sql, parser.queries.parseQuery(), parser.queries.references));
   }
 
   public static TypeName parseType(String sql) {
@@ -109,7 +102,7 @@ public final class SqlParser {
 
   private SqlStatement parseStatement() {
     if (queries.isAtQuery() || tokens.isAt("(")) {
-      return queries.parseQuery();
+      return queries.parseQueryStatement();
     }
     Supplier<SqlStatement> rule =
         switch (tokens.peekSymbol(0)) {
@@ -118,6 +111,7 @@ public final class SqlParser {
           case "create" -> definitions::parseCreate;
           case "alter" -> definitions::parseAlter;
           case "drop" -> definitions::parseDrop;
+          case "comment" -> new NamespaceParser(tokens, queries)::parseComment;
           case "restore" -> definitions::parseRestore;
           case "purge" -> definitions::parsePurge;
           case "grant" -> () -> new UserParser(tokens).parseGrant(false);
@@ -147,16 +141,17 @@ public final class SqlParser {
           case "unlisten" -> this::parseUnlisten;
           case "discard" -> this::parseDiscard;
           case "deallocate" -> this::parseDeallocate;
-          case "insert", "update", "delete", "merge", "truncate" ->
+          case "insert" -> new WriteParser(tokens, queries)::parseInsert;
+          case "truncate" -> new WriteParser(tokens, queries)::parseTruncate;
+          case "update", "delete", "merge" ->
               throw SqlException.of(
                   SqlState.FEATURE_NOT_SUPPORTED,
-                  "%s is not supported; add rows with COPY and remove them with ALTER TABLE ... DROP LOAD",
+                  "%s is not supported; remove rows with TRUNCATE or ALTER TABLE ... DROP LOAD",
                   Ascii.toUpperCase(tokens.peekSymbol(0)));
           case "analyze",
               "call",
               "checkpoint",
               "cluster",
-              "comment",
               "do",
               "execute",
               "import",
@@ -301,6 +296,9 @@ public final class SqlParser {
   }
 
   private SqlStatement parseDiscard() {
+    if (tokens.acceptAny("temp", "temporary")) {
+      return new SqlStatement.DiscardTemporary();
+    }
     if (!tokens.accept("all")) {
       throw tokens.createUnsupportedError("DISCARD ");
     }

@@ -1,5 +1,6 @@
 package dev.skipline.sql;
 
+import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import java.util.List;
@@ -16,6 +17,8 @@ public sealed interface SqlStatement
         SqlStatement.DeclareCursor,
         SqlStatement.FetchRows,
         SqlStatement.Definition,
+        SqlStatement.Insert,
+        SqlStatement.CreateTableAs,
         SqlStatement.SessionCommand {
   record Explain(Query query, Map<String, String> options) implements SqlStatement {}
 
@@ -23,6 +26,27 @@ public sealed interface SqlStatement
       implements SqlStatement {}
 
   record CopyTo(Query query, Map<String, String> options) implements SqlStatement {}
+
+  /**
+   * An INSERT of values or of a query's rows.
+   *
+   * @param columnNames empty for the table's leading columns
+   * @param readsRelations whether {@code query} names a table or view
+   */
+  record Insert(RelationName table, List<String> columnNames, Query query, boolean readsRelations)
+      implements SqlStatement {}
+
+  /**
+   * CREATE TABLE AS or SELECT INTO. {@code columnNames} rename the leading outputs of the query.
+   */
+  record CreateTableAs(
+      RelationName name,
+      boolean ifNotExists,
+      List<String> columnNames,
+      Map<String, String> options,
+      Query query,
+      boolean hasData)
+      implements SqlStatement {}
 
   record DeclareCursor(String name, boolean isHoldable, Query query) implements SqlStatement {}
 
@@ -32,7 +56,9 @@ public sealed interface SqlStatement
   /** A statement that changes tables, projections, users or committed loads. */
   sealed interface Definition extends SqlStatement {}
 
-  record ColumnDefinition(String name, TypeName typeName) {}
+  record ColumnDefinition(String name, TypeName typeName, boolean isNotNull) {}
+
+  record Truncate(List<RelationName> tables) implements Definition {}
 
   record CreateTable(
       RelationName name,
@@ -57,8 +83,51 @@ public sealed interface SqlStatement
       String queryText)
       implements Definition {}
 
-  record DropRelations(RelationKind kind, boolean ifExists, List<RelationName> names)
+  record CreateView(
+      RelationName name,
+      boolean replaces,
+      List<String> columnNames,
+      @Nullable String timeZone,
+      String queryText)
       implements Definition {}
+
+  record CreateSchema(String name, boolean ifNotExists) implements Definition {}
+
+  /** Only an explicit RESTRICT keeps DROP TABLE from dropping the table's materialized views. */
+  enum DropBehavior {
+    DEFAULT,
+    RESTRICT,
+    CASCADE
+  }
+
+  record DropRelations(
+      RelationKind kind, boolean ifExists, List<RelationName> names, DropBehavior behavior)
+      implements Definition {}
+
+  record DropSchemas(boolean ifExists, List<String> names, boolean cascades)
+      implements Definition {}
+
+  record CommentOnSchema(String name, @Nullable String comment) implements Definition {}
+
+  record CommentOnRelation(RelationKind kind, RelationName name, @Nullable String comment)
+      implements Definition {}
+
+  record CommentOnColumn(RelationName relation, String name, @Nullable String comment)
+      implements Definition {}
+
+  /** The forms of ALTER that apply to several kinds of relations. ALTER TABLE takes any kind. */
+  record AlterRelation(
+      RelationKind kind, RelationName name, boolean ifExists, RelationAction action)
+      implements Definition {}
+
+  /** What {@link AlterRelation} does. */
+  sealed interface RelationAction {}
+
+  record RenameRelation(String newName) implements RelationAction {}
+
+  record SetSchema(String schemaName) implements RelationAction {}
+
+  record RenameColumn(String name, String newName) implements RelationAction {}
 
   record AlterTable(RelationName table, boolean ifExists, TableAction action)
       implements Definition {}
@@ -68,11 +137,17 @@ public sealed interface SqlStatement
 
   record AddColumn(boolean ifNotExists, ColumnDefinition column) implements TableAction {}
 
+  record DropColumn(boolean ifExists, String name, boolean cascades) implements TableAction {}
+
+  record AlterColumnType(String name, TypeName typeName) implements TableAction {}
+
   record SetOptions(Map<String, String> options) implements TableAction {}
 
   record DropLoad(String loadId) implements TableAction {}
 
   record DiscardLostFiles() implements TableAction {}
+
+  record AlterLearnedProjection(String name, LearnedProjection.Mode mode) implements TableAction {}
 
   record RestoreRemoval(long removalId) implements Definition {}
 
@@ -132,6 +207,7 @@ public sealed interface SqlStatement
         case SetTransaction _ -> "SET";
         case ResetAll _ -> "RESET";
         case DiscardAll _ -> "DISCARD ALL";
+        case DiscardTemporary _ -> "DISCARD TEMP";
         case Show _ -> "SHOW";
         case CloseCursor close -> close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
         case NoOperation(String tag) -> tag;
@@ -161,6 +237,8 @@ public sealed interface SqlStatement
   record ResetAll() implements SessionCommand {}
 
   record DiscardAll() implements SessionCommand {}
+
+  record DiscardTemporary() implements SessionCommand {}
 
   /** SHOW; a null {@code name} is ALL. */
   record Show(@Nullable String name) implements SessionCommand {}

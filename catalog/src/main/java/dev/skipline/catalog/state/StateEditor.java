@@ -1,10 +1,10 @@
 package dev.skipline.catalog.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Sets;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -46,7 +46,9 @@ final class StateEditor {
   PSortedMap<Long, PendingWrite> pendingWrites;
   RetainedPartSet retained;
   PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
+  LearningSettings learning;
   WorkloadSettings workloads;
+  Namespace namespace;
   private String clusterId;
   private int replicaCount;
   private int featureLevel;
@@ -54,7 +56,17 @@ final class StateEditor {
   private final Map<Integer, List<FileId>> tombstonedFiles = new HashMap<>();
   private final Map<Integer, Long> byteChanges = new HashMap<>();
 
+  final boolean isTransactionStep;
+  int allocatedIdCount;
+  int allocatedProjectionIdCount;
+  private CatalogCommand.@Nullable WithReservedIds reservation;
+
   StateEditor(CatalogState previous, CatalogEntry entry) {
+    this(previous, entry, false);
+  }
+
+  StateEditor(CatalogState previous, CatalogEntry entry, boolean isTransactionStep) {
+    this.isTransactionStep = isTransactionStep;
 
     this.previous = previous;
     this.entry = entry;
@@ -78,7 +90,9 @@ final class StateEditor {
     loads = previous.loads();
     retained = previous.retained();
     rowRevisions = previous.rowRevisions();
+    learning = previous.learning();
     workloads = previous.workloads();
+    namespace = previous.namespace();
   }
 
   /** Returns the value of the command's result, or throws its rejection. */
@@ -95,10 +109,17 @@ final class StateEditor {
       }
       case CatalogCommand.Initialize command -> initializeCluster(command);
       case CatalogCommand.ChangeSchema(var change) -> new SchemaEditor(this).applyChange(change);
-      case CatalogCommand.BeginWrite(long tableId) -> {
-        value = nextId++;
-        openWrites = openWrites.plus(value, previous.getTable(tableId).schema().id());
+      case CatalogCommand.BeginWrite(long tableId) ->
+          value = beginWrite(previous.getTable(tableId).schema().id());
+      case CatalogCommand.BeginStagedWrite(long tableId) -> value = beginWrite(tableId);
+      case CatalogCommand.ReserveIds command -> value = reserveIds(command);
+      case CatalogCommand.WithReservedIds command -> {
+        reservation = command;
+        value = applyCommand(command.command());
       }
+      case CatalogCommand.CheckTable command -> TransactionRules.checkTable(previous, command);
+      case CatalogCommand.CommitTransaction _ ->
+          throw new IllegalArgumentException("a transaction must be the command of its entry");
       case CatalogCommand.AbortWrite(long writeId) -> openWrites = openWrites.minus(writeId);
       case CatalogCommand.ReserveLoads command -> PendingWrite.reserveLoads(this, command);
       case CatalogCommand.SetOutcomes command -> PendingWrite.setOutcomes(this, command);
@@ -133,13 +154,46 @@ final class StateEditor {
     return value;
   }
 
+  private long beginWrite(long tableId) {
+    openWrites = openWrites.plus(nextId, tableId);
+    return nextId++;
+  }
+
+  private long reserveIds(CatalogCommand.ReserveIds command) {
+    if (command.isProjection()) {
+      int firstId = nextProjectionId;
+      nextProjectionId += command.count();
+      return firstId;
+    }
+    nextId += command.count();
+    return nextId - command.count();
+  }
+
+  /**
+   * Returns the ID of a new object. It is the same each time that a transaction's step is applied.
+   */
+  long allocateId() {
+    int index = allocatedIdCount++;
+    return reservation == null ? nextId++ : reservation.firstId() + index;
+  }
+
+  /** Like {@link #allocateId}, for a projection. */
+  int allocateProjectionId() {
+    int index = allocatedProjectionIdCount++;
+    return reservation == null ? nextProjectionId++ : reservation.firstProjectionId() + index;
+  }
+
   private long abortProjection(CatalogCommand.AbortProjection command) {
     if (getTable(command.tableId()).schema().projections().stream()
         .anyMatch(projection -> projection.id() == command.projectionId() && projection.ready())) {
       return 1;
     }
     new SchemaEditor(this)
-        .applyChange(new SchemaChange.DropProjection(command.tableId(), command.projectionId()));
+        .applyChange(
+            new SchemaChange.ChangeAll(
+                List.of(
+                    new SchemaChange.DropDependentViews(command.tableId(), command.projectionId()),
+                    new SchemaChange.DropProjection(command.tableId(), command.projectionId()))));
     return 0;
   }
 
@@ -168,13 +222,23 @@ final class StateEditor {
     replicaCount = count;
   }
 
+  /** Stores {@code table}, without the learned projections that a change of its columns breaks. */
   void putTable(Table table) {
-    tables = tables.minus(table.schema().name()).plus(table.schema().name(), table);
+    String name = table.schema().name();
+    Table old = tables.get(name);
+    tables =
+        tables
+            .minus(name)
+            .plus(
+                name,
+                old == null
+                    ? table
+                    : new LearningEditor(this).dropInvalidProjections(table, old.schema()));
   }
 
   /** Returns the table with the changes of this entry so far, or throws UNDEFINED_TABLE. */
   Table getTable(long tableId) {
-    return requireNonNull(tables.get(previous.getTable(tableId).schema().name()));
+    return CatalogState.getTable(tables, tableId);
   }
 
   /** Returns the live or retained part with the changes of this entry so far. */
@@ -194,7 +258,9 @@ final class StateEditor {
     }
   }
 
+  /** Records that rows of {@code days} have left or returned, and discards their learned parts. */
   void incrementRowRevisions(long tableId, Set<Integer> days) {
+    new LearningEditor(this).discardDays(tableId, days);
     if (entry.hasRulesVersion(1) && !days.isEmpty()) {
       PSortedMap<Integer, Long> revisions = rowRevisions.getOrDefault(tableId, TreePMap.empty());
       for (int day : days) {
@@ -245,12 +311,23 @@ final class StateEditor {
   }
 
   CatalogState buildAccepted(long value) {
+    applyFileChanges();
+    return buildState(createResult(value, null, ""));
+  }
+
+  /** Returns the state on which the next step of a transaction builds. */
+  CatalogState buildIntermediate() {
+    applyFileChanges();
+    loadVersion = previous.loadVersion();
+    return buildState(previous.position(), previous.recentResults());
+  }
+
+  private void applyFileChanges() {
 
     byteChanges.forEach((nodeId, bytes) -> updateNodeFiles(nodeId, files -> files.addBytes(bytes)));
     tombstonedFiles.forEach((nodeId, fileIds) ->
         updateNodeFiles(
             nodeId, files -> files.addTombstone(new Tombstone(position, List.copyOf(fileIds)))));
-    return buildState(createResult(value, null, ""));
   }
 
   CatalogState buildRejected(SqlException rejection) {
@@ -267,9 +344,12 @@ final class StateEditor {
   }
 
   private CatalogState buildState(CommandResult result) {
+    return buildState(position, previous.recentResults().addResult(result));
+  }
 
+  private CatalogState buildState(long statePosition, RecentResults results) {
     return new CatalogState(
-        position,
+        statePosition,
         clusterId,
         replicaCount,
         loadVersion,
@@ -285,10 +365,12 @@ final class StateEditor {
         pendingWrites.minusAll(Sets.difference(pendingWrites.keySet(), openWrites.keySet())),
         retained,
         rowRevisions,
+        learning,
         workloads,
         recovery,
-        previous.recentResults().addResult(result),
+        results,
         featureLevel,
-        skippedNodeIds);
+        skippedNodeIds,
+        namespace);
   }
 }

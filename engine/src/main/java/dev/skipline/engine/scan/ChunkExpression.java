@@ -6,6 +6,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.filter.BucketWidthFinder;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.LongVector;
@@ -53,12 +54,18 @@ final class ChunkExpression {
   private final ScanWorkerMemory.Charge charge;
   private final List<ColumnReader> textColumns = new ArrayList<>(0);
   private final Map<Integer, ColumnReader> columns = new LinkedHashMap<>();
+  private final @Nullable ColumnReader plainColumn;
   private @Nullable CodedValues codedValues;
   private @Nullable TimeCoder timeCoder;
   private @Nullable WidenedCodes widenedCodes;
   private final @Nullable LookupCodes lookupCodes;
   private @Nullable WindowCodes windowCodes;
   private final @Nullable NumericTextReader numericText;
+  private @Nullable BinCodes binCodes;
+  private @Nullable BranchCodes branchCodes;
+
+  /** Positive until enough rows have passed to repay looking for bins and branches. */
+  private int rowsUntilAnalysis;
 
   /** Whether decoding and evaluating a row is faster than looking up its code. */
   private final boolean isCheap;
@@ -74,6 +81,7 @@ final class ChunkExpression {
   private final ScratchArrays scratchArrays = new ScratchArrays();
   private final ScanWorkerMemory.Charge scratchCharge;
   private @Nullable List<ChunkExpression> operands;
+  private @Nullable TimeOperands timeOperands;
 
   /** The operands, at any depth, that are looked up by code in the current chunk. */
   private List<ChunkExpression> mappedOperands = List.of();
@@ -91,6 +99,9 @@ final class ChunkExpression {
         hasLookup && LookupCodes.isCodedColumn(expression)
             ? new LookupCodes((Expression.Call) expression, reader)
             : null;
+    rowsUntilAnalysis = reader.isPruningEnabled() && !hasLookup ? MIN_ANALYZED_ROWS : 0;
+    plainColumn =
+        expression instanceof Expression.ColumnReference column ? reader.getColumn(column) : null;
     isCheap = Vectors.hasSortKeys(expression.type()) && !ExpressionOperands.isCostly(expression);
     numericText = reader.isPruningEnabled() ? NumericTextReader.create(expression, reader) : null;
     Set<Expression.ColumnReference> references = Expressions.collectColumns(expression);
@@ -105,19 +116,23 @@ final class ChunkExpression {
           && !column.equals(expression)) {
         windowCodes = new WindowCodes(expression, reader.getColumn(column));
       }
-      if (references.size() == 1
-          && reader.isPruningEnabled()
-          && (column.type().kind() == TypeKind.TIMESTAMP
-              || column.type().kind() == TypeKind.TIMESTAMPTZ)) {
-        timeCoder = new TimeCoder(expression, column, reader.getColumn(column));
+      if (references.size() == 1 && reader.isPruningEnabled() && isTimestamp(column)) {
+        timeCoder =
+            new TimeCoder(
+                new BucketWidthFinder(expression, column)::findWidth, reader.getColumn(column));
       }
       if (references.size() == 1
           && reader.isPruningEnabled()
-          && column.type().kind().isInteger()
+          && WidenedCodes.supportsType(column.type())
           && !column.equals(expression)) {
         widenedCodes = new WidenedCodes(reader.getColumn(column));
       }
     }
+  }
+
+  static boolean isTimestamp(Expression expression) {
+    return expression.type().kind() == TypeKind.TIMESTAMP
+        || expression.type().kind() == TypeKind.TIMESTAMPTZ;
   }
 
   static List<ChunkExpression> compileAll(List<Expression> expressions, ChunkReader reader) {
@@ -128,15 +143,17 @@ final class ChunkExpression {
     return compiled;
   }
 
+  Expression getExpression() {
+    return expression;
+  }
+
   List<ColumnReader> getTextColumns() {
     return textColumns;
   }
 
   /** Returns the column, if the expression is nothing else. */
   @Nullable ColumnReader findPlainColumn() {
-    return expression instanceof Expression.ColumnReference column
-        ? columns.get(column.column())
-        : null;
+    return plainColumn;
   }
 
   /**
@@ -145,7 +162,13 @@ final class ChunkExpression {
    * @return the coded form of the values, if there is one
    */
   @Nullable CodedValues prepareChunk(int rowCount) {
+    return prepareChunk(rowCount, false);
+  }
+
+  /** If {@code prefersFewCodes}, the caller reads the codes of rows and filters no stored code. */
+  private @Nullable CodedValues prepareChunk(int rowCount, boolean prefersFewCodes) {
     codedValues = null;
+    mappedOperands = List.of();
     if (columns.isEmpty()) {
       codedValues = new CodedValues.Uniform(readVector(RowBlock.ofRows(0)));
     } else if (lookupCodes != null) {
@@ -157,42 +180,74 @@ final class ChunkExpression {
               Math.ceilDiv(lookupCodes.getCodeCount(), TEXT_RANDOM_ACCESS_COST),
               lookupCodes::readDictionary);
     } else if (columns.size() == 1 && !hasLookup) {
-      CodedValues source = new CodedValues.Stored(columns.values().iterator().next());
-      boolean isColumn = expression instanceof Expression.ColumnReference;
-      if (windowCodes != null && windowCodes.prepareChunk(rowCount)) {
-        source = windowCodes;
+      CodedValues coded = prepareColumn(rowCount, prefersFewCodes);
+      if (coded != null || !prefersFewCodes || findPlainColumn() != null) {
+        return coded;
       }
-      if (!isColumn && timeCoder != null) {
-        source = Objects.requireNonNullElse(timeCoder.findBuckets(rowCount), source);
-      }
-      if (widenedCodes != null && widenedCodes.prepareChunk(rowCount)) {
-        codedValues = findColumnMapping(widenedCodes, rowCount);
-        if (codedValues != null) {
-          return codedValues;
-        }
-        // The expression fails for some value of the range.
-        widenedCodes = null;
-      }
-      if (source.getCodeCount() == 0) {
-        return null;
-      }
-      // Numbers are decoded faster than they are looked up.
-      if (!isColumn || !Vectors.hasSortKeys(expression.type())) {
-        codedValues = findColumnMapping(source, rowCount);
-      }
-      return isColumn && codedValues == null ? source : codedValues;
-    } else if (rowCount >= MIN_ANALYZED_ROWS && reader.isPruningEnabled()) {
-      codedValues = prepareOperands(rowCount);
+      codedValues = prepareParts(rowCount, true);
     } else {
-      mappedOperands = List.of();
+      codedValues = prepareParts(rowCount, prefersFewCodes);
     }
     return codedValues;
   }
 
+  /** Maps the codes of the only column, or returns them if the expression is that column. */
+  private @Nullable CodedValues prepareColumn(int rowCount, boolean prefersFewCodes) {
+    CodedValues source = new CodedValues.Stored(columns.values().iterator().next());
+    boolean isColumn = expression instanceof Expression.ColumnReference;
+    if (windowCodes != null && windowCodes.prepareChunk(rowCount)) {
+      source = windowCodes;
+    }
+    if (!isColumn && timeCoder != null) {
+      source = Objects.requireNonNullElse(timeCoder.findBuckets(rowCount), source);
+    }
+    if (widenedCodes != null && widenedCodes.prepareChunk(rowCount, !prefersFewCodes)) {
+      codedValues = findColumnMapping(widenedCodes, rowCount);
+      if (codedValues != null) {
+        return codedValues;
+      }
+      // The expression fails for some value of the range.
+      widenedCodes = null;
+    }
+    if (source.getCodeCount() == 0) {
+      return null;
+    }
+    // Numbers are decoded faster than they are looked up.
+    if (!isColumn || !Vectors.hasSortKeys(expression.type())) {
+      codedValues = findColumnMapping(source, rowCount);
+    }
+    return isColumn && codedValues == null ? source : codedValues;
+  }
+
+  /** Finds codes for an expression that no mapping of one column's codes serves. */
+  private @Nullable CodedValues prepareParts(int rowCount, boolean prefersFewCodes) {
+    if (prefersFewCodes && rowsUntilAnalysis > 0) {
+      rowsUntilAnalysis -= rowCount;
+      if (rowsUntilAnalysis <= 0) {
+        branchCodes = BranchCodes.create(expression, reader);
+        binCodes =
+            BinCodes.isBin(expression)
+                ? new BinCodes(expression, columns.values().iterator().next(), reader)
+                : null;
+      }
+    }
+    if (prefersFewCodes && branchCodes != null) {
+      return branchCodes.prepareChunk();
+    }
+    if (prefersFewCodes && binCodes != null) {
+      return binCodes.prepareChunk();
+    }
+    return rowCount >= MIN_ANALYZED_ROWS && reader.isPruningEnabled()
+        ? prepareOperands(rowCount)
+        : null;
+  }
+
   /** Like {@link #prepareChunk}, with one code per distinct value if that gives far fewer codes. */
   @Nullable CodedValues prepareDistinct(int rowCount) {
-    CodedValues coded = prepareChunk(rowCount);
+    CodedValues coded = prepareChunk(rowCount, true);
     if (!(coded instanceof CodedValues.Mapped mapped)
+        || mapped.source() instanceof BranchCodes
+        || mapped.source() instanceof BinCodes
         || expression instanceof Expression.ColumnReference) {
       return coded;
     }
@@ -226,12 +281,14 @@ final class ChunkExpression {
     columns.values().forEach(column -> inputs.add(new CodedValues.Stored(column)));
     if (isCostly
         && !hasLookup
+        && columns.size() > 1
         && countCombinations(inputs) * MIN_ROWS_PER_COMBINATION <= rowCount) {
       mappedOperands = List.of();
       return findCombinedMapping(List.of(), inputs, rowCount);
     }
     if (operands == null) {
       operands = compileAll(ExpressionOperands.listOperands(expression), reader);
+      timeOperands = isCostly ? TimeOperands.create(expression, operands, reader) : null;
     }
     List<ChunkExpression> mapped = new ArrayList<>();
     inputs.clear();
@@ -240,13 +297,20 @@ final class ChunkExpression {
       mapped.addAll(operand.codedValues == null ? operand.mappedOperands : List.of(operand));
     }
     mappedOperands = mapped;
-    return isCostly && !inputs.isEmpty() && countCombinations(inputs) <= MAX_COMBINATIONS
-        ? findCombinedMapping(operands, inputs, rowCount)
+    if (isCostly && !inputs.isEmpty() && countCombinations(inputs) <= MAX_COMBINATIONS) {
+      return findCombinedMapping(operands, inputs, rowCount);
+    }
+    if (timeOperands == null) {
+      return null;
+    }
+    List<@Nullable CodedValues> timeInputs = timeOperands.prepareChunk(inputs, rowCount);
+    return countCombinations(timeInputs) <= MAX_COMBINATIONS
+        ? findCombinedMapping(timeOperands.getOperands(), timeInputs, rowCount)
         : null;
   }
 
   /** Returns infinity if one of {@code inputs} has no codes. */
-  private static double countCombinations(List<@Nullable CodedValues> inputs) {
+  static double countCombinations(List<@Nullable CodedValues> inputs) {
     double product = 1;
     for (CodedValues input : inputs) {
       product *=

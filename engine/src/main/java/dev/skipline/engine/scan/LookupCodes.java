@@ -9,6 +9,7 @@ import dev.skipline.core.join.KeyLookup;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.CodeMapper;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class LookupCodes implements CodedValues {
 
   private final KeyLookup lookup;
   private final ChunkExpression key;
+  private final IntegerCoder integerCoder = new IntegerCoder();
   private final Vector dictionary;
   private final ScanWorkerMemory.Charge charge;
 
@@ -61,6 +63,9 @@ final class LookupCodes implements CodedValues {
     if (coded == null) {
       return;
     }
+    if (coded instanceof Stored stored) {
+      coded = integerCoder.recodeChunk(stored, rowCount);
+    }
     Object dictionaryKey = coded.getDictionaryKey();
     if (!dictionaryKey.equals(keyDictionaryKey)) {
       keyDictionaryKey = dictionaryKey;
@@ -95,14 +100,17 @@ final class LookupCodes implements CodedValues {
 
   @Override
   public void readCodes(RowBlock block, int[] codes) {
+    readCodes(block, CodeMapper.IDENTITY, codes);
+  }
+
+  @Override
+  public void readCodes(RowBlock block, CodeMapper mapper, int[] codes) {
     int[] mapped = codesByKeyCode;
     if (keyCodes == null || mapped == null) {
       probeRows(block, codes);
-      return;
-    }
-    keyCodes.readCodes(block, codes);
-    for (int row = 0, rowCount = block.getCount(); row < rowCount; row++) {
-      codes[row] = mapped[codes[row]];
+      mapper.mapCodes(codes, block.getCount());
+    } else {
+      keyCodes.readCodes(block, CodeMapper.ofTable(mapped).andThen(mapper), codes);
     }
   }
 

@@ -22,14 +22,14 @@ final class UniformSlotStrategy implements AggregationStrategy {
     boolean hasSlots = slots.beginRows(pass.listInputIndexes(), 1, pass.rowCount());
     if (hasSlots) {
       pass.forEachBlock(block -> {
-        if (!slots.addRows(null, block.getCount(), pass.readValues(block))) {
+        if (!slots.addArguments(null, block.getCount(), pass.listArguments(block))) {
           fallback.addBlock(pass, block, pass.assignGroups(block));
         }
       });
     }
     // The only code stands for another group in the next pass.
     groupIds[0] = pass.group();
-    var _ = slots.flushStates();
+    slots.flushStates();
     return hasSlots;
   }
 }

@@ -29,7 +29,6 @@ import dev.skipline.storage.segment.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -122,21 +121,6 @@ class RandomScanTest extends ScanFixture {
             output.toString());
       }
     }
-  }
-
-  private void clearSegments() {
-    segments.values().forEach(Segment::close);
-    segments.clear();
-    chunks.clear();
-  }
-
-  private static Batch filterRows(Batch all, Expression predicate) {
-    Vector matches = ExpressionEvaluator.evaluate(predicate, all::getColumn, all.rowCount());
-    int[] rows =
-        IntStream.range(0, all.rowCount())
-            .filter(row -> Objects.equals(matches.getValue(row), 1L))
-            .toArray();
-    return all.selectRows(rows, rows.length);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class DuplicateCheck {
     REPLACING,
     PRESENT,
     LOST,
+    OVERWRITTEN,
     EXPIRED,
     OTHER_OPTIONS,
     NEW_PARTITION_COLUMN,
@@ -48,6 +50,7 @@ final class DuplicateCheck {
   private final List<FileDigest> files;
   private final List<String> contentDigests;
   private final List<String> replacedLoadIds;
+  private final boolean isOverwrite;
 
   /**
    * @param files the named inputs that have rows
@@ -58,7 +61,9 @@ final class DuplicateCheck {
       LossRecovery recovery,
       List<FileDigest> files,
       List<String> contentDigests,
-      List<String> replacedLoadIds) {
+      List<String> replacedLoadIds,
+      boolean isOverwrite) {
+    this.isOverwrite = isOverwrite;
     this.policy = policy;
     this.recovery = recovery;
     this.files = files;
@@ -78,7 +83,11 @@ final class DuplicateCheck {
           original.loadId());
     }
     throw new SqlException(
-        SqlState.DUPLICATE_FILE, "the content is already loaded under the same load ID");
+        SqlState.DUPLICATE_FILE,
+        "the content is already loaded under the same load ID"
+            + (original.hasOverwrittenRows()
+                ? ", and a range with its rows was overwritten later"
+                : ""));
   }
 
   /** Checks {@code load} in {@code state}, and returns it with the precondition for its commit. */
@@ -131,6 +140,10 @@ final class DuplicateCheck {
     for (LoadRecord load : state.getLoads(recovery.tableId()).values()) {
       List<FileMatcher.Match> matches =
           load.loadId().startsWith(idPrefix) ? matcher.findMatches(load) : List.of();
+      if (isOverwrite && !hasOrHadContent(load)) {
+        // An overwrite removes the earlier rows of its files, so only its own repetition matters.
+        continue;
+      }
       boolean hasExpiredRows = !matches.isEmpty() && load.lacksRows(table, Long.MIN_VALUE);
       for (FileMatcher.Match match : matches) {
         Status status = classifyMatch(match, hasExpiredRows, loadId);
@@ -146,6 +159,12 @@ final class DuplicateCheck {
         .map(findings::get)
         .filter(finding -> finding != null && finding.status != Status.REPLACING)
         .toList();
+  }
+
+  private boolean hasOrHadContent(LoadRecord load) {
+    return Stream.concat(Stream.of(load.digest()), load.supersededDigests().stream())
+        .map(LoadDigests::computeContentDigest)
+        .anyMatch(contentDigests::contains);
   }
 
   /** Returns null if the match does not keep the file from being loaded. */
@@ -165,6 +184,9 @@ final class DuplicateCheck {
     }
     if (!hasSameRows) {
       return match.lacksPartitionColumn() ? Status.NEW_PARTITION_COLUMN : Status.OTHER_OPTIONS;
+    }
+    if (load.hasOverwrittenRows()) {
+      return Status.OVERWRITTEN;
     }
     return load.incomplete() ? Status.LOST : hasExpiredRows ? Status.EXPIRED : Status.PRESENT;
   }
@@ -225,7 +247,7 @@ final class DuplicateCheck {
   /** Throws if a file may be in a load whose digest cannot show that. */
   private void checkLoadsWithoutEntries(CatalogState state) {
     String idPrefix = policy.idPrefix();
-    if (idPrefix == null) {
+    if (idPrefix == null || isOverwrite) {
       return;
     }
     TableSchema schema = state.getTable(recovery.tableId()).schema();
@@ -239,6 +261,9 @@ final class DuplicateCheck {
   private static String describeProblem(Finding finding, String loadId) {
     return switch (finding.status) {
       case LOST -> "which has lost rows; send all of its files with its ID as --load-id";
+      case OVERWRITTEN ->
+          "from which a range overwrite removed rows; restore its removal (see system.removals), or use --replace-range"
+              + " with a new --load-id";
       case EXPIRED ->
           "from which retention removed rows; use --allow-identical-files to add all rows again,"
               + " or --replace with its ID so that the remaining ones are not doubled";

@@ -301,8 +301,11 @@ public final class RewritePlan {
       WriteJob job, CatalogState state, BuiltParts built, QueryContext context) {
     List<Part> parts = new ArrayList<>();
 
-    TableSchema schema = state.getTable(job.getSchema().id()).schema();
-    Shuffle shuffle = new Shuffle(job, schema);
+    Set<Integer> projectionIds =
+        newParts.keySet().stream().map(Target::projectionId).collect(Collectors.toSet());
+    TableSchema schema =
+        state.getTable(job.getSchema().id()).createBuildSchema(projectionIds::contains);
+    Shuffle shuffle = new Shuffle(job, schema.withRestorableColumns());
     newParts.forEach((target, content) -> {
       List<Part> reused = built.partsByDerivation.get(new Derivation(target, content));
       Projection.Rollup rollup = findAggregatedRollup(schema, target, content);

@@ -21,6 +21,7 @@ import dev.skipline.formats.ParquetSplit;
 import dev.skipline.formats.RangedRows;
 import dev.skipline.formats.RecordSplit;
 import dev.skipline.formats.SplitBytes;
+import dev.skipline.formats.VectorBuffer;
 import dev.skipline.ingest.worker.WriteProtocol.DayRange;
 import dev.skipline.ingest.worker.WriteProtocol.InputRows;
 import dev.skipline.ingest.worker.WriteProtocol.RunSummary;
@@ -29,6 +30,7 @@ import dev.skipline.ingest.worker.WriteProtocol.SortRequest;
 import dev.skipline.ingest.worker.WriteProtocol.SortResult;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.KeyHash;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.segment.ReadPlan;
@@ -61,6 +63,7 @@ final class SplitSorter {
   private final NodeAddress address;
   private final WorkerSession session;
   private final FileStore store;
+  private final RpcClient client;
   private final SortRequest request;
   private final TableSchema schema;
 
@@ -72,7 +75,13 @@ final class SplitSorter {
   private long rowCount;
   private DecodeFindings findings = DecodeFindings.NONE;
 
-  SplitSorter(NodeAddress address, WorkerSession session, FileStore store, SortRequest request) {
+  SplitSorter(
+      NodeAddress address,
+      WorkerSession session,
+      FileStore store,
+      RpcClient client,
+      SortRequest request) {
+    this.client = client;
     this.address = address;
     this.session = session;
     this.store = store;
@@ -95,6 +104,8 @@ final class SplitSorter {
     return switch (request.source()) {
       case InputRows rows -> rows.split().estimateMemoryBytes(BYTES_PER_ROW);
       case WriteProtocol.AggregatedRows _ -> RollupScan.MEMORY_BYTES;
+      case WriteProtocol.QueryRows _ ->
+          3 * QuerySource.MAX_BYTES + (long) QuerySource.MAX_ROW_COUNT * BYTES_PER_ROW;
       case SegmentRows rows ->
           3 * ColumnLimit.computeReservedBytes(rows.file().byteCount())
               + Math.min(rows.estimatedRowCount(), RangedRows.MAX_RANGE_ROW_COUNT) * BYTES_PER_ROW;
@@ -106,6 +117,8 @@ final class SplitSorter {
       case InputRows rows ->
           sortInput(rows.split(), session.removeUploads(request.splitId(), rows.byteCount()));
       case WriteProtocol.AggregatedRows rows -> sortGroups(rows);
+      case WriteProtocol.QueryRows rows ->
+          QuerySource.pullRows(client, rows, session, this::sortNewRows);
       case SegmentRows rows -> {
         try (Segment segment = store.openSegment(rows.file().id())) {
           var _ =
@@ -113,8 +126,8 @@ final class SplitSorter {
                   segment,
                   () -> {
                     sortRanges(
-                        Part.isStrayDay(rows.days().day())
-                            ? StoredSource.openStrayRows(
+                        selectsTimes(rows)
+                            ? StoredSource.openTimeRange(
                                 segment,
                                 rows,
                                 schema.getColumn(requireNonNull(schema.timeColumnId())))
@@ -126,6 +139,12 @@ final class SplitSorter {
       }
     }
     return new SortResult(rowCount, runs, findings);
+  }
+
+  private static boolean selectsTimes(SegmentRows rows) {
+    int day = rows.days().day();
+    return Part.isStrayDay(day)
+        || (rows.projectionId() == Projection.BASE_ID && day != Part.NO_DAY);
   }
 
   private void sortGroups(WriteProtocol.AggregatedRows rows) throws IOException {
@@ -171,7 +190,11 @@ final class SplitSorter {
   /** The load numbers stay NULL, since another connection's write may commit the rows. */
   private void sortNewRows(ColumnSource rows) {
     CachingSource source = new CachingSource(rows);
+    VectorBuffer buffer = new VectorBuffer();
     for (Column column : schema.columns()) {
+      if (column.rejectsNulls()) {
+        schema.checkNotNull(column, rows.readColumn(column, buffer), rows.getRowCount());
+      }
       if (column.fractionDigits() != null) {
         source.putColumn(column, roundTimes(column, column.fractionDigits(), source));
       }
@@ -233,11 +256,15 @@ final class SplitSorter {
             ? LongVector.of(new long[count])
             : (LongVector) source.copyColumn(timeColumn);
     int sourceDay = request.source() instanceof SegmentRows rows ? rows.days().day() : Part.NO_DAY;
+    boolean isStored = request.source() instanceof SegmentRows;
     LongVector hours =
-        timeColumn == null || Part.isStrayDay(sourceDay)
+        timeColumn == null
+                || Part.isStrayDay(sourceDay)
+                || (isStored && !request.projectionIds().contains(Projection.BASE_ID))
             ? TimeSlots.fillDay(sourceDay, count)
             : TimeSlots.computeSlots(times, timeColumn.type());
-    LongVector daySlots = TimeSlots.truncateToDays(hours);
+    LongVector daySlots =
+        isStored ? TimeSlots.fillDay(sourceDay, count) : TimeSlots.truncateToDays(hours);
     List<DayRange> days = findDayRanges(daySlots, times);
     // The base layout comes last, when the columns that the others need are already cached.
     for (int projectionId :
@@ -265,17 +292,23 @@ final class SplitSorter {
 
   private static List<DayRange> findDayRanges(LongVector daySlots, LongVector times) {
     Map<Integer, long[]> boundsByDay = new HashMap<>();
-    long[] bounds = {};
-    for (int row = 0; row < daySlots.size(); row++) {
-      long slot = daySlots.values()[row];
-      if (row == 0 || slot != daySlots.values()[row - 1]) {
-        bounds =
-            boundsByDay.computeIfAbsent(
-                TimeSlots.toDay(slot), _ -> new long[] {Long.MAX_VALUE, Long.MIN_VALUE, 0});
+    long[] slots = daySlots.values();
+    long[] values = times.values();
+    for (int row = 0; row < daySlots.size(); ) {
+      long slot = slots[row];
+      long[] bounds =
+          boundsByDay.computeIfAbsent(
+              TimeSlots.toDay(slot), _ -> new long[] {Long.MAX_VALUE, Long.MIN_VALUE, 0});
+      long minTime = bounds[0];
+      long maxTime = bounds[1];
+      int firstRow = row;
+      for (; row < daySlots.size() && slots[row] == slot; row++) {
+        minTime = Math.min(minTime, values[row]);
+        maxTime = Math.max(maxTime, values[row]);
       }
-      bounds[0] = Math.min(bounds[0], times.values()[row]);
-      bounds[1] = Math.max(bounds[1], times.values()[row]);
-      bounds[2]++;
+      bounds[0] = minTime;
+      bounds[1] = maxTime;
+      bounds[2] += row - firstRow;
     }
     RunSet.checkDayCount(boundsByDay.size());
     return boundsByDay.entrySet().stream()
