@@ -63,6 +63,11 @@ public final class PartialMerger implements AutoCloseable {
     aggregator.mergeCells(cells);
   }
 
+  /** Returns the memory of the groups that are not partitioned. */
+  public long estimateTableBytes() {
+    return aggregator.estimateBytes();
+  }
+
   /** Removes all groups and results, and keeps the hash table for the next ones. */
   public void clearGroups() {
     aggregator.clearGroups();

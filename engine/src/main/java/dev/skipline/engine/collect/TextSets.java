@@ -37,7 +37,7 @@ final class TextSets implements GroupValues {
     }
     int count = text.size();
     packedValues = memory.growArray(packedValues, count);
-    if (packAll(text, packedValues)) {
+    if (NumericText.packRows(text, packedValues)) {
       numeric.addValues(groupIds, new LongVector(count, packedValues, text.nulls()));
       return;
     }
@@ -50,19 +50,6 @@ final class TextSets implements GroupValues {
     numeric.addValues(groupIds, new LongVector(count, packedValues, numericNulls));
     others.addValues(
         groupIds, new TextVector(count, text.bytes(), text.starts(), text.ends(), otherNulls));
-  }
-
-  /** Returns whether all rows are numeric. */
-  private static boolean packAll(TextVector text, long[] packed) {
-    byte[] bytes = text.bytes();
-    int[] starts = text.starts();
-    int[] ends = text.ends();
-    boolean areNumeric = true;
-    for (int row = 0, count = text.size(); row < count; row++) {
-      packed[row] = NumericText.packText(bytes, starts[row], ends[row]);
-      areNumeric &= packed[row] != NumericText.NOT_NUMERIC;
-    }
-    return areNumeric;
   }
 
   @Override

@@ -32,6 +32,17 @@ final class BucketMerger implements AutoCloseable {
    */
   BatchCursor mergeBuckets(
       CellReader reader, int firstBucket, int endBucket, MemoryBudget resultMemory) {
+    addCells(reader, firstBucket, endBucket, Long.MAX_VALUE);
+    List<Batch> batches = merger.buildFinalBatches(merge.selection(), Cancellation::checkCurrent);
+    merger.clearGroups();
+    return new ChargedCursor(batches, resultMemory);
+  }
+
+  /**
+   * Reads and merges cells for the next {@link #mergeBuckets}. Returns false, and leaves the rest
+   * unread, once the groups take over {@code maxBytes}.
+   */
+  boolean addCells(CellReader reader, int firstBucket, int endBucket, long maxBytes) {
     List<PackedRows> cells = new ArrayList<>();
     long byteCount = 0;
     for (PackedRows cell = reader.readCell(endBucket);
@@ -46,12 +57,20 @@ final class BucketMerger implements AutoCloseable {
         merger.addCells(cells);
         cells.clear();
         byteCount = 0;
+        if (merger.estimateTableBytes() > maxBytes) {
+          return false;
+        }
       }
     }
     merger.addCells(cells);
-    List<Batch> batches = merger.buildFinalBatches(merge.selection(), Cancellation::checkCurrent);
-    merger.clearGroups();
-    return new ChargedCursor(batches, resultMemory);
+    return true;
+  }
+
+  /** Returns the partial batches of the cells that were added, and closes this merger. */
+  BatchCursor drainPartials(MemoryBudget resultMemory) {
+    List<Batch> partials = merger.buildPartialBatches();
+    close();
+    return new ChargedCursor(partials, resultMemory);
   }
 
   @Override

@@ -25,6 +25,14 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
 
   private static final long SUB_BUCKET_PAGE_BYTES = 256 << 10;
 
+  /**
+   * The heap for the groups of a run that is not split, which is also at most the free memory over
+   * the divisor.
+   */
+  private static final long MAX_WHOLE_RUN_BYTES = 24 << 20;
+
+  private static final int WHOLE_RUN_DIVISOR = 10;
+
   /** An input of a task; {@code merge} is set if its rows are partial aggregates. */
   public record Input(CellReader reader, @Nullable GroupMerge merge) {}
 
@@ -55,19 +63,16 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
       }
       return;
     }
-    Map<Integer, BucketMerger> mergers = new HashMap<>();
-    try {
+    try (Mergers mergers = new Mergers()) {
       writeResult(
           new RunCursor(
               bounds.length - 1,
               (run, memory) ->
-                  runs.splitBits == 0
+                  runs.splitBits == 0 || mergers.mergeWhole(inputs, bounds[run], bounds[run + 1])
                       ? openRun(inputs, mergers, bounds[run], bounds[run + 1], memory)
                       : openSplitRun(
                           inputs, mergers, bounds[run], bounds[run + 1], runs.splitBits, memory)),
           output);
-    } finally {
-      mergers.values().forEach(BucketMerger::close);
     }
   }
 
@@ -85,13 +90,8 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
     }
   }
 
-  /** {@code mergers} holds those of the inputs by index, which all runs of a task share. */
   private BatchCursor openRun(
-      List<Input> inputs,
-      Map<Integer, BucketMerger> mergers,
-      int firstBucket,
-      int endBucket,
-      MemoryBudget memory) {
+      List<Input> inputs, Mergers mergers, int firstBucket, int endBucket, MemoryBudget memory) {
     Function<Plan, BatchCursor> inputOpener =
         leaf -> {
           int index = Fragment.findInputIndex(leaf);
@@ -100,7 +100,7 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
           return merge == null
               ? input.reader.openRows(Vectors.getTypes(leaf.outputs()), firstBucket, endBucket)
               : mergers
-                  .computeIfAbsent(index, _ -> new BucketMerger(merge, context.memory()))
+                  .getMerger(index, merge)
                   .mergeBuckets(input.reader, firstBucket, endBucket, memory);
         };
     return new PlanExecutor(context.withMemory(memory), inputOpener)
@@ -109,7 +109,7 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
 
   private BatchCursor openSplitRun(
       List<Input> inputs,
-      Map<Integer, BucketMerger> mergers,
+      Mergers mergers,
       int firstBucket,
       int endBucket,
       int bitCount,
@@ -136,6 +136,7 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
         try (OutputWriter writer =
             new OutputWriter(
                 subBuckets, columns, new Partitioning.SubBuckets(keys, bitCount), context)) {
+          writer.writeAll(mergers.drainUnfinished(memory));
           writer.writeAll(input.reader.openRows(Vectors.getTypes(columns), firstBucket, endBucket));
         }
         subBuckets.seal();
@@ -146,6 +147,51 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
       throw failure;
     }
     return cursor;
+  }
+
+  /** The mergers of a task's inputs, which all its runs share. */
+  private final class Mergers implements AutoCloseable {
+    private final Map<Integer, BucketMerger> mergersByInput = new HashMap<>();
+    private @Nullable BucketMerger unfinished;
+    private boolean hasTooManyGroups;
+
+    BucketMerger getMerger(int input, GroupMerge merge) {
+      return mergersByInput.computeIfAbsent(input, _ -> new BucketMerger(merge, context.memory()));
+    }
+
+    /**
+     * Tries to merge a large run of a sole input without sub-buckets. Many sources may repeat the
+     * same groups, and a few cache misses cost less than packing the rows again.
+     */
+    boolean mergeWhole(List<Input> inputs, int firstBucket, int endBucket) {
+      GroupMerge merge = inputs.getFirst().merge;
+      if (inputs.size() > 1 || merge == null || hasTooManyGroups) {
+        return false;
+      }
+      long maxBytes =
+          Math.min(MAX_WHOLE_RUN_BYTES, context.memory().getAvailableBytes() / WHOLE_RUN_DIVISOR);
+      hasTooManyGroups =
+          !getMerger(0, merge).addCells(inputs.getFirst().reader, firstBucket, endBucket, maxBytes);
+      unfinished = hasTooManyGroups ? mergersByInput.remove(0) : null;
+      return !hasTooManyGroups;
+    }
+
+    /**
+     * Returns, once, the partial batches of the cells that a failed {@link #mergeWhole} has read.
+     */
+    BatchCursor drainUnfinished(MemoryBudget memory) {
+      BatchCursor partials = unfinished == null ? () -> null : unfinished.drainPartials(memory);
+      unfinished = null;
+      return partials;
+    }
+
+    @Override
+    public void close() {
+      mergersByInput.values().forEach(BucketMerger::close);
+      if (unfinished != null) {
+        unfinished.close();
+      }
+    }
   }
 
   /** The rows of one run after another. What a run charges to its budget is released at its end. */

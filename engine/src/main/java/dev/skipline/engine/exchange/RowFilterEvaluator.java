@@ -32,6 +32,8 @@ final class RowFilterEvaluator implements AutoCloseable {
   private final @Nullable FirstRowFilter firstRows;
   private long inputCount;
   private long outputCount;
+  private long sampleRowCount;
+  private int sampleStartGroupCount;
   private boolean isEnabled = true;
 
   RowFilterEvaluator(
@@ -74,12 +76,15 @@ final class RowFilterEvaluator implements AutoCloseable {
 
   private int selectFirstRows(Batch batch, RowFilter.FirstRows first, int[] rows) {
     FirstRowFilter groups = requireNonNull(firstRows);
-    int oldGroupCount = groups.getGroupCount();
     int[] groupIds = groups.assignGroups(keys.evaluateBatch(batch));
-    double groupCount =
-        rows.length < GroupCounts.MIN_SAMPLE_ROWS
-            ? groups.getGroupCount()
-            : GroupCounts.estimateTotal(oldGroupCount, groups.getGroupCount(), rows.length);
+    double groupCount = groups.getGroupCount();
+    sampleRowCount += rows.length;
+    if (sampleRowCount >= GroupCounts.MIN_SAMPLE_ROWS) {
+      groupCount =
+          GroupCounts.estimateTotal(sampleStartGroupCount, groups.getGroupCount(), sampleRowCount);
+      sampleStartGroupCount = groups.getGroupCount();
+      sampleRowCount = 0;
+    }
     if (groupCount * first.limit() > MAX_KEPT_WORDS) {
       isEnabled = false;
       groups.close();

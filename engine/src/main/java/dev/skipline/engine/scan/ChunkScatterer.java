@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** Adds the selected rows of one worker's chunks to a {@link RadixAggregation}. */
 final class ChunkScatterer {
   private final RadixAggregation aggregation;
+  private final ChunkReader reader;
   private final RadixBuffer buffer;
   private final KeyHasher keys;
   private final List<ChunkExpression> values;
@@ -19,6 +20,7 @@ final class ChunkScatterer {
 
   ChunkScatterer(RadixAggregation aggregation, ChunkReader reader) {
     this.aggregation = aggregation;
+    this.reader = reader;
     buffer = aggregation.openBuffer();
     keys = new KeyHasher(aggregation.getKeys(), reader, aggregation.getKeyWords());
     values = ChunkExpression.compileAll(aggregation.listValues(), reader);
@@ -34,6 +36,7 @@ final class ChunkScatterer {
 
   void addRows(RowSelection selection) {
     int rowCount = selection.countRows();
+    reader.setSelectedPages(selection.getPages());
     keys.prepareChunk(rowCount);
     values.forEach(value -> value.prepareChunk(rowCount));
     selection.forEachBlock(splitter, this::addBlock);

@@ -1,6 +1,5 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
@@ -9,6 +8,7 @@ import dev.skipline.engine.group.GroupCounts;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.radix.RadixAggregation;
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.part.FileId;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,7 +143,8 @@ final class GroupResultBuilder implements ResultBuilder {
 
     @Override
     public void collectRows(FileId segmentId, RowSelection selection) {
-      int piecePageCount = MAX_PIECE_VALUES / ColumnChunk.PAGE_ROWS / Math.max(1, aggregator.getKeys().size());
+      int piecePageCount =
+          MAX_PIECE_VALUES / ColumnChunk.PAGE_ROWS / Math.max(1, aggregator.getKeys().size());
       if (!allowsPartitions || skipsTables || piecePageCount >= Long.SIZE) {
         addRows(selection);
         return;

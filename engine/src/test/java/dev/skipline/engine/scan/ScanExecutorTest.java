@@ -14,6 +14,7 @@ import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.exchange.TestMerges;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
@@ -29,8 +30,10 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -92,6 +95,30 @@ class ScanExecutorTest extends ScanFixture {
         assertThat((long) rows.size()).isBetween(Math.min(limit, end), end);
       }
     }
+  }
+
+  /** The keys take 52 MB, so a table of the whole chunk and its partitions would not both fit. */
+  @Test
+  void wideKeysOfOneChunkNeedLittleMoreThanTheirSize() throws IOException {
+    long[] values = new Random(1).longs(ColumnChunk.MAX_ROWS).map(value -> value >> 1).toArray();
+    addSegment(List.of(new Batch(values.length, List.of(LongVector.of(values)))));
+    ScanOutput.Groups output =
+        new ScanOutput.Groups(
+            IntStream.range(0, 100).mapToObj(key -> createCall("+", NUMBER, key)).toList(),
+            List.of());
+    ScanOptions options = new ScanOptions(true, 0, new MemoryBudget("query", 90 << 20, null));
+    ScanResult result =
+        executor
+            .submitScan(List.of(listScans(Expression.TRUE)), output, options, segments::get)
+            .join();
+    long sum = 0;
+    for (Batch groups :
+        TestMerges.mergeByBucket(
+            output, result.partials().getFirst(), false, TestRows.createBudget())) {
+      sum +=
+          Arrays.stream(((LongVector) groups.getColumn(99)).values(), 0, groups.rowCount()).sum();
+    }
+    assertThat(sum).isEqualTo(Arrays.stream(values).map(value -> value + 99).sum());
   }
 
   /** Each value is the key of 17 full chunks, one more than the slots hold between two flushes. */
