@@ -41,6 +41,10 @@ final class TextSets implements GroupValues {
       numeric.addValues(groupIds, new LongVector(count, packedValues, text.nulls()));
       return;
     }
+    if (!hasNumericRow(count)) {
+      others.addValues(groupIds, text);
+      return;
+    }
     boolean[] numericNulls = new boolean[count];
     boolean[] otherNulls = new boolean[count];
     for (int row = 0; row < count; row++) {
@@ -50,6 +54,14 @@ final class TextSets implements GroupValues {
     numeric.addValues(groupIds, new LongVector(count, packedValues, numericNulls));
     others.addValues(
         groupIds, new TextVector(count, text.bytes(), text.starts(), text.ends(), otherNulls));
+  }
+
+  private boolean hasNumericRow(int count) {
+    int row = 0;
+    while (row < count && packedValues[row] == NumericText.NOT_NUMERIC) {
+      row++;
+    }
+    return row < count;
   }
 
   @Override
