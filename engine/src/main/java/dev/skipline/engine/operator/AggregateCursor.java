@@ -11,6 +11,7 @@ import dev.skipline.engine.radix.RadixBuffer;
 import dev.skipline.engine.spill.SpillPolicy;
 import dev.skipline.engine.spill.SpilledPartitions;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +105,11 @@ final class AggregateCursor extends ChainedCursor {
    * @param mayFinish whether to return results instead of states if the input ends
    */
   private BatchCursor aggregateInput(boolean mayFinish) {
-    List<Batch> batches;
+    return fillTable(mayFinish).get();
+  }
+
+  /** Returns the rest of {@link #aggregateInput}, which needs no table. */
+  private Supplier<BatchCursor> fillTable(boolean mayFinish) {
     try (Aggregator aggregator = new Aggregator(groups, context.memory())) {
       aggregator.allowDuplicateKeys(bypassCount > 0);
       long rowCount = 0;
@@ -125,7 +130,7 @@ final class AggregateCursor extends ChainedCursor {
         if (mayFinish
             && aggregator.getGroupCount() >= MAX_TABLE_GROUPS
             && !context.shouldSpill(aggregator.estimateBytes())) {
-          return partitionInput(aggregator);
+          return moveToPartitions(aggregator);
         }
         if (rowCount == 0
             && batch.rowCount() >= MIN_SAMPLE_ROWS
@@ -143,21 +148,23 @@ final class AggregateCursor extends ChainedCursor {
           break;
         }
       }
-      batches =
+      List<Batch> batches =
           hasInputEnded && mayFinish
               ? aggregator.buildFinalBatches()
               : aggregator.buildPartialBatches();
+      return () -> new ChargedCursor(batches, context.memory());
     }
-    return new ChargedCursor(batches, context.memory());
   }
 
-  /** Continues {@link #aggregateInput} without the table of {@code aggregator}. */
-  private BatchCursor partitionInput(Aggregator aggregator) {
+  private Supplier<BatchCursor> moveToPartitions(Aggregator aggregator) {
     RadixAggregation aggregation = new RadixAggregation(groups, false, context.memory());
     addCloser(aggregation::close);
     RadixBuffer buffer = aggregation.openBuffer();
     aggregator.visitPartialBatches(Aggregator.TRANSIENT_BATCH_ROWS, buffer::addPartial);
-    aggregator.close();
+    return () -> scatterInput(aggregation, buffer);
+  }
+
+  private BatchCursor scatterInput(RadixAggregation aggregation, RadixBuffer buffer) {
     while (depth == SpillPolicy.MAX_PARTITION_DEPTH
         || !context.shouldSpill(buffer.getByteCount())) {
       Batch batch = input.readBatch();
