@@ -24,6 +24,7 @@ import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.TestMerges;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
@@ -81,7 +82,32 @@ class RadixAggregationTest {
       assertThat(budget.getReservedBytes()).isEqualTo(Batch.sumBytes(partials));
       assertSameGroups(groups, partials, batches);
       assertSameResults(groups, readFinalGroups(groups, batches), batches);
+      if (seed % 2 == 0) {
+        assertSameGroups(groups, mergeStoredStates(groups, batches), batches);
+      }
     }
+  }
+
+  /** Aggregates each batch alone, as for a rollup, and then scatters those states as rows. */
+  private static List<Batch> mergeStoredStates(ScanOutput.Groups groups, List<Batch> batches) {
+    List<Batch> stored = new ArrayList<>();
+    for (Batch batch : batches) {
+      Aggregator table = new Aggregator(groups, TestRows.createBudget());
+      table.addInput(batch::getColumn, batch.rowCount());
+      stored.addAll(table.buildPartialBatches());
+    }
+    List<Expression> columns = List.copyOf(GroupMerge.listPartialColumns(groups));
+    int keyCount = groups.keys().size();
+    List<ScanOutput.StoredState> states = new ArrayList<>();
+    for (AggregateCall call : groups.aggregates()) {
+      List<Expression> stateColumns =
+          AggregateStates.findStateColumns(call, groups.aggregates()).stream()
+              .map(index -> columns.get(keyCount + index))
+              .toList();
+      states.add(new ScanOutput.StoredState(call, stateColumns, Expression.TRUE));
+    }
+    ScanOutput merged = new ScanOutput.MergedGroups(columns.subList(0, keyCount), states);
+    return aggregateRows(merged, stored, 2, true, TestRows.createBudget());
   }
 
   /** Adds the first batch as states, as an operator does with its table. */
@@ -226,7 +252,7 @@ class RadixAggregationTest {
   }
 
   private static List<Batch> aggregateRows(
-      ScanOutput.Groups groups,
+      ScanOutput groups,
       List<Batch> batches,
       int threadCount,
       boolean compactsText,
