@@ -62,10 +62,10 @@ class TemplateMixTest {
   }
 
   @Test
-  void answersTheSweepAndTheRelationalShapesLikeDuckDb() throws Exception {
+  void answersTheSweepAndTheRelationalAndRandomShapesLikeDuckDb() throws Exception {
     assertEqualAnswers(
         Suites.listShapes(DATASET, LOAD_COUNT, TemplateSet.TUNING, 1).stream()
-            .filter(shape -> List.of("sweep", "relational").contains(shape.getSuiteName()))
+            .filter(shape -> List.of("sweep", "relational", "random", "derived").contains(shape.getSuiteName()))
             .map(shape ->
                 new MixQuery(
                     QueryClass.LONG,

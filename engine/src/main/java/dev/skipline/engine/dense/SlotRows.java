@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The codes of one block of rows, and what the accumulators derive from them, computed once. */
 final class SlotRows {
-  /** Up to this many masked SIMD passes are faster than a scalar pass that adds values. */
-  private static final int MAX_MASKED_PASSES = HAS_COMPRESS ? 8 : INT_LANES / 4 + 1;
+  /** Up to this many masked SIMD passes are faster than one scalar pass. */
+  private static final int MAX_MASKED_PASSES = INT_LANES / 4 + 1;
 
-  /** The same for a scalar pass that only counts. */
-  private static final int MAX_COUNTING_PASSES = INT_LANES / 4 + 1;
+  /** The same for the passes that find which codes occur, 32 codes each. */
+  private static final int MAX_MARKED_CODES = INT_LANES / 2 * Integer.SIZE;
 
   static final int MAX_MASKED_CODES = MAX_MASKED_PASSES * OffsetKernels.PASS_CODE_COUNT;
 
@@ -94,7 +94,7 @@ final class SlotRows {
 
   /** Adds 1 for each row to the state of one of its code's slots. */
   void addRowCounts(long[] states) {
-    if (codes == null || countMaskedPasses(0) > MAX_COUNTING_PASSES) {
+    if (codes == null || countMaskedPasses(0) > MAX_MASKED_PASSES) {
       DenseKernels.addConstant(getSlots(), rowCount, 1, states);
       return;
     }
@@ -106,7 +106,7 @@ final class SlotRows {
 
   /** Like {@link #addRowCounts}, but adds any positive number for a code that has rows. */
   void markCodes(long[] states) {
-    if (codes == null || codeCount > MAX_MASKED_PASSES * Integer.SIZE) {
+    if (codes == null || codeCount > MAX_MARKED_CODES) {
       addRowCounts(states);
       return;
     }

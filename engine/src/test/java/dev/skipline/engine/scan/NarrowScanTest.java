@@ -52,7 +52,7 @@ class NarrowScanTest extends ScanFixture {
             createAggregate("min", NUMBER),
             createAggregate("max", NUMBER),
             addFilter(createAggregate("avg", MEASURE), createCall(">", KEY, 0)));
-    for (int keyCount : new int[] {1, 3, 16, 32, 33, 250, 600}) {
+    for (int keyCount : new int[] {1, 3, 8, 20, 21, 250, 600}) {
       clearSegments();
       addSegment(IntStream.range(0, CHUNK_COUNT).mapToObj(_ -> generateChunk(keyCount)).toList());
       for (int minuteCount : new int[] {60, 20, 1}) {

@@ -3,7 +3,7 @@ package dev.skipline.storage.encoding;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import static dev.skipline.storage.encoding.Species.BYTES;
 import static dev.skipline.storage.encoding.Species.BYTE_LANES;
-import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
+import static dev.skipline.storage.encoding.Species.CAN_COMPRESS;
 import static dev.skipline.storage.encoding.Species.INTS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 import static dev.skipline.storage.encoding.Species.LONGS;
@@ -54,7 +54,7 @@ public final class BitmapKernels {
    */
   public static int appendSetBits(long bits, int firstIndex, int[] indexes, int count) {
     int newCount = count;
-    if (HAS_COMPRESS && bits != 0 && count <= indexes.length - Long.SIZE) {
+    if (Species.HAS_COMPRESS && bits != 0 && count <= indexes.length - Long.SIZE) {
       for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
         long laneBits = (bits >>> bit) & BitPacker.getMask(INT_LANES);
         IntVector.fromArray(INTS, BIT_INDEXES, bit)
@@ -72,49 +72,63 @@ public final class BitmapKernels {
   }
 
   /**
-   * Like {@link #appendSetBits}, for {@code wordCount} words that have few set bits each. Up to
-   * four elements after the new count may change.
+   * Like {@link #appendSetBits}, for up to 64 words that have few set bits each. One element after
+   * the new count may change.
    */
-  public static int appendSparseBits(
+  static int appendSparseBits(
       long[] words, int firstWord, int wordCount, int firstIndex, int[] indexes, int count) {
     int next = count;
-    for (int word = 0; word < wordCount; word++) {
+    for (long rest = findNonZeroWords(words, firstWord, wordCount); rest != 0; rest &= rest - 1) {
+      int word = Long.numberOfTrailingZeros(rest);
       long bits = words[firstWord + word];
       int first = firstIndex + word * Long.SIZE;
       int end = next + Long.bitCount(bits);
-      // Writing four indexes at a time, present or not, makes the branch predictable.
-      for (boolean isPending = end <= indexes.length - 4; isPending; isPending = bits != 0) {
+      // Writing two indexes at a time, present or not, makes the branch predictable.
+      for (; bits != 0; next += 2) {
         indexes[next] = first + Long.numberOfTrailingZeros(bits);
         bits &= bits - 1;
-        indexes[next + 1] = first + Long.numberOfTrailingZeros(bits);
+        if (next + 1 < indexes.length) {
+          indexes[next + 1] = first + Long.numberOfTrailingZeros(bits);
+        }
         bits &= bits - 1;
-        indexes[next + 2] = first + Long.numberOfTrailingZeros(bits);
-        bits &= bits - 1;
-        indexes[next + 3] = first + Long.numberOfTrailingZeros(bits);
-        bits &= bits - 1;
-        next += 4;
-      }
-      for (; bits != 0; bits &= bits - 1) {
-        indexes[next++] = first + Long.numberOfTrailingZeros(bits);
       }
       next = end;
     }
     return next;
   }
 
+  private static long findNonZeroWords(long[] words, int firstWord, int wordCount) {
+    long nonZero = 0;
+    int word = 0;
+    for (; word <= wordCount - LONG_LANES; word += LONG_LANES) {
+      nonZero |=
+          LongVector.fromArray(LONGS, words, firstWord + word)
+                  .compare(VectorOperators.NE, 0)
+                  .toLong()
+              << word;
+    }
+    for (; word < wordCount; word++) {
+      nonZero |= words[firstWord + word] == 0 ? 0 : 1L << word;
+    }
+    return nonZero;
+  }
+
   /** Lists the {@code rowCount} rows that {@code bitmap} has in {@code pages}. */
   public static void listRows(long[] bitmap, long pages, int rowCount, int[] rows) {
-    boolean isSparse = rowCount <= Long.bitCount(pages) * PAGE_WORDS * 4;
+    boolean isSparse = rowCount <= Long.bitCount(pages) * PAGE_WORDS * 2;
     int count = 0;
-    for (long rest = pages; rest != 0; rest &= rest - 1) {
-      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+    for (long rest = pages; rest != 0; ) {
+      int page = Long.numberOfTrailingZeros(rest);
+      int pageCount = Math.min(Long.SIZE / PAGE_WORDS, Long.numberOfTrailingZeros(~(rest >>> page)));
+      int firstWord = page * PAGE_WORDS;
+      int wordCount = pageCount * PAGE_WORDS;
       if (isSparse) {
-        count = appendSparseBits(bitmap, firstWord, PAGE_WORDS, firstWord * Long.SIZE, rows, count);
-        continue;
+        count = appendSparseBits(bitmap, firstWord, wordCount, firstWord * Long.SIZE, rows, count);
       }
-      for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
+      for (int word = firstWord; !isSparse && word < firstWord + wordCount; word++) {
         count = appendSetBits(bitmap[word], word * Long.SIZE, rows, count);
       }
+      rest &= ~(BitPacker.getMask(pageCount) << page);
     }
   }
 
@@ -229,7 +243,7 @@ public final class BitmapKernels {
   /**
    * Stores consecutive {@code values} at the elements, from {@code output[offset]} on, whose bit is
    * set in the first {@code wordCount} words of {@code bitmap}. Requires {@link
-   * Species#HAS_COMPRESS}.
+   * Species#CAN_COMPRESS}.
    */
   static void expandValues(long[] values, long[] bitmap, int wordCount, long[] output, int offset) {
     int next = 0;
@@ -274,7 +288,7 @@ public final class BitmapKernels {
     for (int word = page * PAGE_WORDS, start = from; word < (page + 1) * PAGE_WORDS; word++) {
       long bits = Long.compress(subset[word], superset[word]);
       int length = Long.bitCount(superset[word]);
-      if (HAS_COMPRESS) {
+      if (CAN_COMPRESS) {
         for (int bit = 0; bit < length; bit += INT_LANES) {
           long laneBits = (bits >>> bit) & BitPacker.getMask(INT_LANES);
           IntVector.fromArray(INTS, values, start + bit)
@@ -394,7 +408,7 @@ public final class BitmapKernels {
     for (int word = 0, wordCount = range.getWordCount(); word < wordCount; word++) {
       long bits = range.words()[range.firstWord() + word];
       int first = offset + word * Long.SIZE;
-      if (HAS_COMPRESS) {
+      if (CAN_COMPRESS) {
         for (int bit = 0; bit < Long.SIZE; bit += LONG_LANES) {
           long laneBits = (bits >>> bit) & BitPacker.getMask(LONG_LANES);
           LongVector.fromArray(LONGS, values, first + bit)
@@ -417,7 +431,7 @@ public final class BitmapKernels {
     for (int word = 0, wordCount = range.getWordCount(); word < wordCount; word++) {
       long bits = range.words()[range.firstWord() + word];
       int first = from + word * Long.SIZE;
-      if (HAS_COMPRESS) {
+      if (CAN_COMPRESS) {
         for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
           long laneBits = (bits >>> bit) & BitPacker.getMask(INT_LANES);
           IntVector.fromArray(INTS, values, first + bit)

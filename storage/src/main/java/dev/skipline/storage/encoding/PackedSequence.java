@@ -143,7 +143,7 @@ final class PackedSequence extends LongSequence {
   }
 
   private boolean canCompressInts() {
-    return Species.HAS_COMPRESS && width <= UnpackKernels.MAX_INT_WIDTH;
+    return Species.CAN_COMPRESS && width <= UnpackKernels.MAX_INT_WIDTH;
   }
 
   private void compressInts(SelectedRange range, int addend, int[] output, int offset) {

@@ -171,7 +171,7 @@ final class PatchedSequence extends LongSequence {
   }
 
   private static boolean prefersExpansion(SelectedRange targets) {
-    return Species.HAS_COMPRESS && targets.count() * MAX_EXPANDED_SPARSITY >= targets.getLength();
+    return Species.CAN_COMPRESS && targets.count() * MAX_EXPANDED_SPARSITY >= targets.getLength();
   }
 
   /** Returns the indexes into {@link #exceptions} of the selected values that are exceptions. */
@@ -246,7 +246,7 @@ final class PatchedSequence extends LongSequence {
   }
 
   private boolean canExpand(int from, int to) {
-    return Species.HAS_COMPRESS && positions.isDense() && (from | to) % Long.SIZE == 0;
+    return Species.CAN_COMPRESS && positions.isDense() && (from | to) % Long.SIZE == 0;
   }
 
   /** Reads the positions of the exceptions as words or as targets, and returns their count. */

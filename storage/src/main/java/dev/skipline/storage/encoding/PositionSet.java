@@ -182,7 +182,7 @@ final class PositionSet {
   int readPositions(int from, int to, int[] output) {
     return isBitmap
         ? readBitmapPositions(from, to, output)
-        : readListedPositions(from, to, from, output);
+        : readListedPositions(from, to, output);
   }
 
   /**
@@ -194,25 +194,60 @@ final class PositionSet {
     return BitmapKernels.countBits(buffers.positionWords, 0, Math.ceilDiv(to - from, Long.SIZE));
   }
 
-  /** Like {@link #readWords}. It overwrites {@code buffers.targets}. */
+  /** Like {@link #readWords}, without counting. */
   void copyWords(int from, int to, ReadBuffers.Level buffers) {
     long[] words = buffers.positionWords;
     int wordCount = Math.ceilDiv(to - from, Long.SIZE);
+    int origin = loadGroups(from, to);
     if (isBitmap) {
-      int position = loadGroups(from, to) + membersOffset + from / Byte.SIZE;
+      int position = origin + membersOffset + from / Byte.SIZE;
       BitmapKernels.convertToWords(data.getBytes(), position, wordCount, words);
-      words[wordCount - 1] &= -1L >>> -to;
-      return;
-    }
-    Arrays.fill(words, 0, wordCount, 0);
-    int[] members = buffers.targets;
-    for (int start = from; start < to; start += SelectedRange.MAX_ROWS) {
-      int count =
-          readListedPositions(start, Math.min(to, start + SelectedRange.MAX_ROWS), from, members);
-      for (int i = 0; i < count; i++) {
-        words[(members[i] >>> 6) & (words.length - 1)] |= 1L << members[i];
+    } else {
+      convertListToWords(origin, from / GROUP_LENGTH, Math.ceilDiv(to, GROUP_LENGTH), words);
+      if (from % GROUP_LENGTH != 0) {
+        System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
       }
     }
+    words[wordCount - 1] &= -1L >>> -to;
+  }
+
+  /** Writes the words of whole groups that {@link #loadGroups} has loaded at {@code origin}. */
+  private void convertListToWords(int origin, int firstGroup, int endGroup, long[] words) {
+    int members = origin + membersOffset;
+    byte[] bytes = data.getBytes();
+    boolean[] flags = ReadBuffers.get().flags;
+    int batchGroups = SelectedRange.MAX_ROWS / GROUP_LENGTH;
+    int next = members + getGroupRank(bytes, origin, firstGroup);
+    for (int batch = firstGroup; batch < endGroup; batch += batchGroups) {
+      int count = Math.min(batchGroups, endGroup - batch);
+      Arrays.fill(flags, 0, count * GROUP_LENGTH, false);
+      for (int group = 0; group < count; group++) {
+        int endRank = getGroupRank(bytes, origin, batch + group + 1);
+        next = setFlags(bytes, next, members + endRank, flags, group * GROUP_LENGTH);
+      }
+      BitmapKernels.packFlags(
+          flags,
+          count * GROUP_LENGTH / Long.SIZE,
+          words,
+          (batch - firstGroup) * GROUP_LENGTH / Long.SIZE);
+    }
+  }
+
+  /**
+   * Sets the flag at {@code offset} plus each of {@code lowBytes[from..to)}, and returns {@code
+   * to}. A step takes eight members, repeating the first in place of missing ones, so that a sparse
+   * group has no unpredictable branch.
+   */
+  private static int setFlags(byte[] lowBytes, int from, int to, boolean[] flags, int offset) {
+    for (int next = from; next < to; next += Math.min(Long.BYTES, to - next)) {
+      long members = LittleEndian.getLong(lowBytes, next);
+      long present = -1L >>> -(Math.min(Long.BYTES, to - next) * Byte.SIZE);
+      members = (members & present) | ((members & 0xFF) * 0x0101010101010101L & ~present);
+      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+        flags[offset + ((int) (members >>> shift) & 0xFF)] = true;
+      }
+    }
+    return to;
   }
 
   private int readBitmapPositions(int from, int to, int[] output) {
@@ -228,8 +263,7 @@ final class PositionSet {
     return count;
   }
 
-  /** Writes the members less {@code base}. */
-  private int readListedPositions(int from, int to, int base, int[] output) {
+  private int readListedPositions(int from, int to, int[] output) {
     int firstRank = getRank(from);
     int origin = loadGroups(from, to);
     byte[] bytes = data.getBytes();
@@ -240,12 +274,12 @@ final class PositionSet {
           bytes,
           origin + membersOffset + firstRank + count,
           end - count,
-          group * GROUP_LENGTH - base,
+          group * GROUP_LENGTH - from,
           output,
           count);
       count = end;
     }
-    while (count > 0 && output[count - 1] >= to - base) {
+    while (count > 0 && output[count - 1] >= to - from) {
       count--;
     }
     return count;

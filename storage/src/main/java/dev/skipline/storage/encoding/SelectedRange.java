@@ -35,7 +35,16 @@ record SelectedRange(long[] words, int firstWord, int from, int to, int count) {
   /** Returns the selected indexes in a temporary array. */
   int[] listIndexes() {
     int[] indexes = ReadBuffers.get().ints;
-    BitmapKernels.appendSparseBits(words, firstWord, getWordCount(), from, indexes, 0);
+    for (int word = 0, listedCount = 0; listedCount < count; word += Long.SIZE) {
+      listedCount =
+          BitmapKernels.appendSparseBits(
+              words,
+              firstWord + word,
+              Math.min(Long.SIZE, getWordCount() - word),
+              from + word * Long.SIZE,
+              indexes,
+              listedCount);
+    }
     return indexes;
   }
 }

@@ -137,7 +137,7 @@ public final class UnpackKernels {
   /**
    * Like {@link #unpackInts}, for a width of at most {@link #MAX_INT_WIDTH} and only the values
    * whose bit is set in {@code wordCount} words from {@code firstWord}. One more vector of {@code
-   * output} may change. Requires {@link Species#HAS_COMPRESS}.
+   * output} may change. Requires {@link Species#CAN_COMPRESS}.
    */
   public static void selectInts(
       byte[] packed,
