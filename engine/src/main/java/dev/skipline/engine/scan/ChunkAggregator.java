@@ -76,8 +76,9 @@ final class ChunkAggregator {
   /** Adds rows of the current chunk, which the aggregator may lack until {@link #flushStates}. */
   void addRows(RowSelection selection) {
     reader.setSelectedPages(selection.getPages());
-    combinations.beginChunk();
-    groups.prepareChunk(selection.countRows());
+    int rowCount = selection.countRows();
+    combinations.beginChunk(rowCount);
+    groups.prepareChunk(rowCount);
     charge.declareBytes(
         groups.countArrayBytes() + CodeSlotStrategy.estimateBytes(inputs.size(), groups));
     for (InputSet inputSet : inputSets.values()) {
@@ -160,9 +161,6 @@ final class ChunkAggregator {
       }
       addExtremes(shared, boundedMembers, new int[] {group});
     } else {
-      if (inputSets.size() > 1 || !nullableMembers.isEmpty() || !boundedMembers.isEmpty()) {
-        combinations.startRecording(rowCount);
-      }
       AggregationStrategy strategy = inputSet.strategies.addRows(shared);
       if (!boundedMembers.isEmpty()) {
         addExtremes(shared, boundedMembers, strategy.listPassGroups());

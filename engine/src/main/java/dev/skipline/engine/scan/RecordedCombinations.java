@@ -7,8 +7,9 @@ import dev.skipline.storage.encoding.ColumnChunk;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
- * The combinations of key codes of a chunk's rows. The first pass records them if others follow,
- * and those select their rows from the record instead of decoding the keys again.
+ * The combinations of key codes of a chunk's rows. If the previous chunk had several passes over
+ * many rows, the first pass records them, and the others select their rows from the record instead
+ * of decoding the keys again.
  */
 final class RecordedCombinations {
   private final GroupAssigner groups;
@@ -21,7 +22,12 @@ final class RecordedCombinations {
   private long recordedPages;
   private int[] recorded = {};
   private int recordedCount;
+
+  /** The rows that may be recorded. */
   private int capacity;
+
+  private long readPages;
+  private boolean hasRepeatedRead;
   private int[] selected = {};
 
   RecordedCombinations(GroupAssigner groups, ScanWorkerMemory memory) {
@@ -29,29 +35,28 @@ final class RecordedCombinations {
     charge = memory.createCharge();
   }
 
-  /** Discards the record of the previous chunk. */
-  void beginChunk() {
+  /** Discards the record of the previous chunk, and prepares for {@code rowCount} rows. */
+  void beginChunk(int rowCount) {
+    capacity = hasRepeatedRead ? rowCount : 0;
     recordedPages = 0;
     recordedCount = 0;
-    capacity = 0;
-  }
-
-  /** Records the next {@code rowCount} rows that are read, unless the chunk has a record. */
-  void startRecording(int rowCount) {
-    if (capacity == 0) {
-      capacity = rowCount;
-    }
+    readPages = 0;
+    hasRepeatedRead = false;
   }
 
   /** Like {@link GroupAssigner#readCombinations}. The caller may overwrite the array. */
   int[] readCombinations(RowBlock block) {
     long[] bitmap = block.findBitmap();
-    if (bitmap != null && isRecorded(block.getPages(), bitmap)) {
+    if (bitmap == null) {
+      return groups.readCombinations(block);
+    }
+    hasRepeatedRead |= (readPages & block.getPages()) != 0;
+    readPages |= block.getPages();
+    if (isRecorded(block.getPages(), bitmap)) {
       return selectCombinations(block, bitmap);
     }
     int[] combinations = groups.readCombinations(block);
-    if (bitmap != null
-        && recordedCount + block.getCount() <= capacity
+    if (recordedCount + block.getCount() <= capacity
         && (block.getPages() & recordedPages) == 0) {
       recordBlock(block, bitmap, combinations);
     }

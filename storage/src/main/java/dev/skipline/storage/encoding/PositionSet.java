@@ -1,5 +1,6 @@
 package dev.skipline.storage.encoding;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ByteSink;
 import dev.skipline.storage.io.ChecksummedFile;
@@ -22,8 +23,15 @@ final class PositionSet {
   private final int memberCount;
   private final int membersOffset;
   private final boolean isBitmap;
+  private final int length;
+
+  /** The bitmap of a list's {@link #convertedPages}; a scan visits a sparse column repeatedly. */
+  private long[] convertedWords = LongArrays.EMPTY_ARRAY;
+
+  private long convertedPages;
 
   PositionSet(ChecksummedFile file, ByteCursor descriptor, int length) {
+    this.length = length;
     memberCount = descriptor.readVarInt(length - 1);
     membersOffset = countRanks(length) * Short.BYTES;
     isBitmap = usesBitmap(memberCount, length);
@@ -198,21 +206,38 @@ final class PositionSet {
   void copyWords(int from, int to, ReadBuffers.Level buffers) {
     long[] words = buffers.positionWords;
     int wordCount = Math.ceilDiv(to - from, Long.SIZE);
-    int origin = loadGroups(from, to);
     if (isBitmap) {
-      int position = origin + membersOffset + from / Byte.SIZE;
+      int position = loadGroups(from, to) + membersOffset + from / Byte.SIZE;
       BitmapKernels.convertToWords(data.getBytes(), position, wordCount, words);
+    } else if (convertedPages == 0 && to - from < SelectedRange.MAX_ROWS) {
+      convertListToWords(from & -GROUP_LENGTH, to, words, 0);
+      System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
     } else {
-      convertListToWords(origin, from / GROUP_LENGTH, Math.ceilDiv(to, GROUP_LENGTH), words);
-      if (from % GROUP_LENGTH != 0) {
-        System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
-      }
+      convertPages(from, to);
+      System.arraycopy(convertedWords, from / Long.SIZE, words, 0, wordCount);
     }
     words[wordCount - 1] &= -1L >>> -to;
   }
 
-  /** Writes the words of whole groups that {@link #loadGroups} has loaded at {@code origin}. */
-  private void convertListToWords(int origin, int firstGroup, int endGroup, long[] words) {
+  private void convertPages(int from, int to) {
+    long pages = ColumnChunk.getAllPages(to) & (-1L << (from / ColumnChunk.PAGE_ROWS));
+    if ((pages & ~convertedPages) == 0) {
+      return;
+    }
+    if (convertedPages == 0) {
+      convertedWords = new long[ColumnChunk.countPages(length) * ColumnChunk.PAGE_WORDS];
+    }
+    int start = from & -ColumnChunk.PAGE_ROWS;
+    int end = Math.min(length, ColumnChunk.countPages(to) * ColumnChunk.PAGE_ROWS);
+    convertListToWords(start, end, convertedWords, start / Long.SIZE);
+    convertedPages |= pages;
+  }
+
+  /** Writes the words of whole groups, of which the first starts at {@code from}. */
+  private void convertListToWords(int from, int to, long[] words, int firstWord) {
+    int firstGroup = from / GROUP_LENGTH;
+    int endGroup = Math.ceilDiv(to, GROUP_LENGTH);
+    int origin = loadGroups(from, to);
     int members = origin + membersOffset;
     byte[] bytes = data.getBytes();
     boolean[] flags = ReadBuffers.get().flags;
@@ -229,7 +254,7 @@ final class PositionSet {
           flags,
           count * GROUP_LENGTH / Long.SIZE,
           words,
-          (batch - firstGroup) * GROUP_LENGTH / Long.SIZE);
+          firstWord + (batch - firstGroup) * GROUP_LENGTH / Long.SIZE);
     }
   }
 
