@@ -38,6 +38,21 @@ final class LongSumSlots extends SlotAccumulator implements RowCounter {
   }
 
   @Override
+  void addValues(SlotRows rows, Vector vector) {
+    if (vector.nulls() == null && rows.getCodeCount() > 1 && rows.prefersMaskedFields(1, 1)) {
+      long[] values = ((LongVector) vector).values();
+      int bitCount = OffsetKernels.findWidth(values, vector.size());
+      if (bitCount <= MAX_TOTALED_BITS
+          && rows.prefersMaskedFields(bitCount, bitCount <= NARROW_BITS ? 1 : 2)) {
+        rows.sumByCode(values, bitCount);
+        addCodeSums(rows, 0, 1);
+        return;
+      }
+    }
+    super.addValues(rows, vector);
+  }
+
+  @Override
   void addValues(int @Nullable [] slots, Vector vector) {
     super.addValues(slots, vector);
     int count = vector.size();
@@ -77,11 +92,16 @@ final class LongSumSlots extends SlotAccumulator implements RowCounter {
           packedSums);
       return;
     }
-    prepareHighSums();
     rows.sumByCode(offsets, range.maxOffset());
+    addCodeSums(rows, range.first(), range.step());
+  }
+
+  /** Adds the result of {@link SlotRows#sumByCode}, whose values are offsets from {@code first}. */
+  private void addCodeSums(SlotRows rows, long first, long step) {
+    prepareHighSums();
     for (int code = 0; code < rows.getCodeCount(); code++) {
       long rowCount = rows.getCodeRowCount(code);
-      long sum = range.first() * rowCount + range.step() * rows.getCodeSum(code);
+      long sum = first * rowCount + step * rows.getCodeSum(code);
       int slot = rows.getFirstSlot(code);
       packedSums[slot] += (rowCount << COUNT_SHIFT) + (sum & ((1L << NARROW_BITS) - 1));
       highSums[slot] += sum >> NARROW_BITS;

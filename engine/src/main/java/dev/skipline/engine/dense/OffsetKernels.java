@@ -15,6 +15,7 @@ final class OffsetKernels {
   /** A lane holds the count of {@link #STRIP_ROWS} fields of this width above their sum. */
   static final int FIELD_BITS = 17;
 
+  static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
   private static final int COUNT_SHIFT = 24;
   private static final int STRIP_ROWS = INT_LANES << (COUNT_SHIFT - FIELD_BITS);
 
@@ -100,10 +101,19 @@ final class OffsetKernels {
     fourth.intoArray(lanes, 3 * INT_LANES);
   }
 
+  /** Returns the bits of the greatest of {@code values[0..count)}; 64 if one is negative. */
+  static int findWidth(long[] values, int count) {
+    long union = 0;
+    for (int i = 0; i < count; i++) {
+      union |= values[i];
+    }
+    return Long.SIZE - Long.numberOfLeadingZeros(union);
+  }
+
   /** Writes the {@link #FIELD_BITS} from bit {@code shift} of each offset. */
   static void extractFields(int[] offsets, int count, int shift, int[] fields) {
     for (int i = 0; i < count; i++) {
-      fields[i] = (offsets[i] >>> shift) & ((1 << FIELD_BITS) - 1);
+      fields[i] = (offsets[i] >>> shift) & FIELD_MASK;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.skipline.engine.dense;
 
+import dev.skipline.storage.encoding.ArrayKernels;
+import static java.util.Objects.requireNonNull;
 import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 
@@ -81,6 +83,27 @@ final class SlotRows {
     for (int shift = 0; shift < Integer.SIZE; shift += OffsetKernels.FIELD_BITS) {
       OffsetKernels.extractFields(offsets, rowCount, shift, fields);
       OffsetKernels.sumByCode(codes, codeCount, fields, rowCount, shift, lanes, rowCounts, sums);
+    }
+  }
+
+  /**
+   * Whether the masked passes for longs of {@code bitCount} bits, with the extraction of their
+   * fields, are faster than {@code scalarPassCount} scalar passes.
+   */
+  boolean prefersMaskedFields(int bitCount, int scalarPassCount) {
+    int fieldCount = Math.max(1, Math.ceilDiv(bitCount, OffsetKernels.FIELD_BITS));
+    return codeCount <= MAX_MASKED_CODES
+        && fieldCount * (countMaskedPasses(0) + 1) <= scalarPassCount * MAX_MASKED_PASSES;
+  }
+
+  /** Like the method for offsets, for unsigned values of {@code bitCount} bits and several codes. */
+  void sumByCode(long[] values, int bitCount) {
+    Arrays.fill(sums, 0);
+    fields = IntArrays.grow(fields, rowCount, 0);
+    for (int shift = 0; shift < Math.max(1, bitCount); shift += OffsetKernels.FIELD_BITS) {
+      ArrayKernels.extractFields(values, rowCount, shift, OffsetKernels.FIELD_MASK, fields);
+      OffsetKernels.sumByCode(
+          requireNonNull(codes), codeCount, fields, rowCount, shift, lanes, rowCounts, sums);
     }
   }
 

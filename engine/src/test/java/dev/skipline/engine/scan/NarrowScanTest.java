@@ -69,7 +69,7 @@ class NarrowScanTest extends ScanFixture {
   void sumsDoNotOverflowAtLaneBoundaries() throws IOException {
     for (int keyCount : new int[] {1, 2, 40}) {
       List<Batch> batches = new ArrayList<>();
-      for (int bitCount : new int[] {16, 17, 18, 22, 23, 31, 32}) {
+      for (int bitCount : new int[] {16, 17, 18, 22, 23, 31, 32, 34, 35, 42, 43}) {
         long max = (1L << bitCount) - (bitCount == 31 ? 2 : 1);
         batches.add(
             buildChunk(
@@ -83,7 +83,7 @@ class NarrowScanTest extends ScanFixture {
           Expression.TRUE,
           new ScanOutput.Groups(
               List.of(KEY),
-              List.of(createAggregate("sum", NUMBER), createAggregate("sum", MEASURE))));
+              List.of(createAggregate("sum", NUMBER), createAggregate("sum", createCall("-", NUMBER, KEY)), createAggregate("sum", MEASURE))));
     }
   }
 

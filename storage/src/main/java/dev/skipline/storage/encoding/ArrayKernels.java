@@ -227,7 +227,7 @@ public final class ArrayKernels {
   }
 
   /** Writes the bits of each of {@code words} that {@code mask} has after a right shift. */
-  static void extractFields(long[] words, int count, int shift, int mask, int[] output) {
+  public static void extractFields(long[] words, int count, int shift, int mask, int[] output) {
     for (int i = 0; i < count; i++) {
       output[i] = (int) (words[i] >>> shift) & mask;
     }
