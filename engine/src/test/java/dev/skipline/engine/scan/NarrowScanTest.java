@@ -64,7 +64,7 @@ class NarrowScanTest extends ScanFixture {
     }
   }
 
-  /** Every row of the frequent key has the greatest offset that its lane or field can hold. */
+  /** All rows of most lanes have one key, and about the greatest offset that a field can hold. */
   @Test
   void sumsDoNotOverflowAtLaneBoundaries() throws IOException {
     for (int keyCount : new int[] {1, 2, 40}) {
@@ -75,7 +75,7 @@ class NarrowScanTest extends ScanFixture {
             buildChunk(
                 List.of(
                     row -> row < 3000 ? row : max - row % 2,
-                    row -> (long) (row < keyCount ? row : 0),
+                    row -> (long) (row % 16 < 15 ? row % 2 : row / 16) % keyCount,
                     row -> (row < 3000 ? row : max - row % 2) / 10.0)));
       }
       addSegment(batches);
