@@ -65,7 +65,8 @@ class TemplateMixTest {
   void answersTheSweepAndTheRelationalAndRandomShapesLikeDuckDb() throws Exception {
     assertEqualAnswers(
         Suites.listShapes(DATASET, LOAD_COUNT, TemplateSet.TUNING, 1).stream()
-            .filter(shape -> List.of("sweep", "relational", "random", "derived").contains(shape.getSuiteName()))
+            .filter(shape ->
+                List.of("sweep", "relational", "random", "derived").contains(shape.getSuiteName()))
             .map(shape ->
                 new MixQuery(
                     QueryClass.LONG,

@@ -1,11 +1,10 @@
 package dev.skipline.engine.dense;
 
-import dev.skipline.storage.encoding.ArrayKernels;
-import static java.util.Objects.requireNonNull;
-import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
+import static java.util.Objects.requireNonNull;
 
 import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.storage.encoding.ArrayKernels;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +95,9 @@ final class SlotRows {
         && fieldCount * (countMaskedPasses(0) + 1) <= scalarPassCount * MAX_MASKED_PASSES;
   }
 
-  /** Like the method for offsets, for unsigned values of {@code bitCount} bits and several codes. */
+  /**
+   * Like the method for offsets, for unsigned values of {@code bitCount} bits and several codes.
+   */
   void sumByCode(long[] values, int bitCount) {
     Arrays.fill(sums, 0);
     fields = IntArrays.grow(fields, rowCount, 0);

@@ -56,8 +56,7 @@ final class RecordedCombinations {
       return selectCombinations(block, bitmap);
     }
     int[] combinations = groups.readCombinations(block);
-    if (recordedCount + block.getCount() <= capacity
-        && (block.getPages() & recordedPages) == 0) {
+    if (recordedCount + block.getCount() <= capacity && (block.getPages() & recordedPages) == 0) {
       recordBlock(block, bitmap, combinations);
     }
     return combinations;

@@ -83,7 +83,10 @@ class NarrowScanTest extends ScanFixture {
           Expression.TRUE,
           new ScanOutput.Groups(
               List.of(KEY),
-              List.of(createAggregate("sum", NUMBER), createAggregate("sum", createCall("-", NUMBER, KEY)), createAggregate("sum", MEASURE))));
+              List.of(
+                  createAggregate("sum", NUMBER),
+                  createAggregate("sum", createCall("-", NUMBER, KEY)),
+                  createAggregate("sum", MEASURE))));
     }
   }
 

@@ -119,7 +119,8 @@ public final class BitmapKernels {
     int count = 0;
     for (long rest = pages; rest != 0; ) {
       int page = Long.numberOfTrailingZeros(rest);
-      int pageCount = Math.min(Long.SIZE / PAGE_WORDS, Long.numberOfTrailingZeros(~(rest >>> page)));
+      int pageCount =
+          Math.min(Long.SIZE / PAGE_WORDS, Long.numberOfTrailingZeros(~(rest >>> page)));
       int firstWord = page * PAGE_WORDS;
       int wordCount = pageCount * PAGE_WORDS;
       if (isSparse) {

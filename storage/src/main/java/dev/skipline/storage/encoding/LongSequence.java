@@ -20,12 +20,6 @@ abstract sealed class LongSequence
   static final int RUN_LENGTH_TAG = 66;
   static final int PATCHED_TAG = 67;
 
-  /**
-   * The number of values that a bulk read decodes in the time of one {@link #get} that misses the
-   * cache.
-   */
-  private static final int RANDOM_ACCESS_COST = 128;
-
   /** The least number of indexes that repays the fixed cost of a bulk read or a batch lookup. */
   private static final int MIN_BULK_COUNT = 6;
 
@@ -138,7 +132,7 @@ abstract sealed class LongSequence
   final void selectLongs(SelectedRange range, long addend, long[] output, int offset) {
     if (range.count() == range.getLength()) {
       readLongs(range.from(), range.to(), addend, output, offset);
-    } else if (prefersBulkRead(range)) {
+    } else if (prefersBulkRead(range.count(), range.getLength())) {
       selectLongsInBulk(range, addend, output, offset);
     } else {
       lookUpBatch(range.listIndexes(), 0, range.count(), addend, output, offset);
@@ -148,7 +142,7 @@ abstract sealed class LongSequence
   final void selectInts(SelectedRange range, int[] output, int offset) {
     if (range.count() == range.getLength()) {
       readInts(range.from(), range.to(), output, offset);
-    } else if (prefersBulkRead(range)) {
+    } else if (prefersBulkRead(range.count(), range.getLength())) {
       selectIntsInBulk(range, output, offset);
     } else {
       long[] values = ReadBuffers.get().longs;
@@ -157,11 +151,7 @@ abstract sealed class LongSequence
     }
   }
 
-  private boolean prefersBulkRead(SelectedRange range) {
-    return repaysBulkRead(range.count(), range.getLength());
-  }
-
-  private boolean repaysBulkRead(int count, int span) {
+  private boolean prefersBulkRead(int count, int span) {
     return count >= MIN_BULK_COUNT && count * getLookupCost() >= span;
   }
 
@@ -198,7 +188,7 @@ abstract sealed class LongSequence
   final void gatherLongs(int[] indexes, int count, long[] output) {
     for (int start = 0, end; start < count; start = end) {
       end = Math.min(count, start + SelectedRange.MAX_ROWS);
-      if (repaysBulkRead(end - start, indexes[end - 1] + 1 - indexes[start])) {
+      if (prefersBulkRead(end - start, indexes[end - 1] + 1 - indexes[start])) {
         gatherWindows(indexes, start, end, output);
       } else {
         lookUpBatch(indexes, start, end, 0, output, start);
@@ -212,7 +202,7 @@ abstract sealed class LongSequence
       end = findWindowEnd(indexes, start, limit);
       int from = indexes[start];
       int span = indexes[end - 1] + 1 - from;
-      if (!repaysBulkRead(end - start, span)) {
+      if (!prefersBulkRead(end - start, span)) {
         lookUpBatch(indexes, start, end, 0, output, start);
       } else if (span == end - start) {
         readLongs(from, from + span, output, start);
@@ -224,11 +214,6 @@ abstract sealed class LongSequence
         }
       }
     }
-  }
-
-  /** Returns whether decoding {@code span} values is faster than {@code count} random accesses. */
-  static boolean prefersBulkRead(int count, int span) {
-    return count >= MIN_BULK_COUNT && (long) count * RANDOM_ACCESS_COST >= span;
   }
 
   /** Returns the end of the indexes that are less than a page after {@code indexes[start]}. */

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * DOUBLE value is decoded from its key by a {@link DoubleFormat}.
  */
 final class NumberChunk extends CodedChunk {
+  /** The dictionary entries that a bulk read decodes in the time of one random access. */
+  private static final int ENTRIES_PER_LOOKUP = 32;
+
+  /** Fewer random accesses are faster than decoding even a tiny dictionary. */
+  private static final int MIN_BULK_LOOKUPS = 24;
+
   private final long base;
   private final long divisor;
   private final @Nullable LongSequence dictionary;
@@ -148,7 +154,7 @@ final class NumberChunk extends CodedChunk {
   /** Counts {@code count} lookups, and returns whether the whole dictionary is worth decoding. */
   private boolean recordLookups(int count) {
     lookupCount += count;
-    return LongSequence.prefersBulkRead(lookupCount / 4, (int) codes.nullCode());
+    return lookupCount >= Math.max(MIN_BULK_LOOKUPS, codes.nullCode() / ENTRIES_PER_LOOKUP);
   }
 
   @Override

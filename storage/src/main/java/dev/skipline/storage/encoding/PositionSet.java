@@ -1,10 +1,10 @@
 package dev.skipline.storage.encoding;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ByteSink;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -188,9 +188,7 @@ final class PositionSet {
    * SelectedRange#MAX_ROWS} long.
    */
   int readPositions(int from, int to, int[] output) {
-    return isBitmap
-        ? readBitmapPositions(from, to, output)
-        : readListedPositions(from, to, output);
+    return isBitmap ? readBitmapPositions(from, to, output) : readListedPositions(from, to, output);
   }
 
   /**

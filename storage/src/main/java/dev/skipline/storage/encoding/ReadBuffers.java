@@ -28,11 +28,7 @@ final class ReadBuffers {
     final long[] outputWords = new long[CAPACITY / Long.SIZE];
   }
 
-  /**
-   * A copy of mapped bytes; see {@link ChecksummedFile} for why kernels do not read the mapping.
-   */
-  final byte[] packed = new byte[CAPACITY * Long.BYTES + UnpackKernels.PADDING_BYTES];
-
+  final byte[] symbolTableBytes = new byte[SymbolTable.BYTE_COUNT];
   final long[] longs = new long[CAPACITY];
   final int[] ints = new int[CAPACITY];
   final boolean[] flags = new boolean[CAPACITY];

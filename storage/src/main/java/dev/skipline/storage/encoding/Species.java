@@ -31,7 +31,9 @@ public final class Species {
   /** Whether lane compression and expansion are single instructions, as they are with AVX-512. */
   public static final boolean HAS_COMPRESS = SHAPE == VectorShape.S_512_BIT;
 
-  /** Whether they are at least faster than scalar code. With AVX2, a table gives the permutation. */
+  /**
+   * Whether they are at least faster than scalar code. With AVX2, a table gives the permutation.
+   */
   static final boolean CAN_COMPRESS =
       HAS_COMPRESS
           || (SHAPE == VectorShape.S_256_BIT && "amd64".equals(System.getProperty("os.arch")));

@@ -28,7 +28,7 @@ record SymbolTable(long[] symbols, byte[] lengths) {
 
   static SymbolTable readTable(ChecksummedFile file, int offset) {
     long[] symbols = new long[CODE_COUNT];
-    byte[] stored = ReadBuffers.get().packed;
+    byte[] stored = ReadBuffers.get().symbolTableBytes;
     file.copyBytes(offset, BYTE_COUNT, stored, 0);
     for (int code = 0; code < CODE_COUNT; code++) {
       Corruption.check(

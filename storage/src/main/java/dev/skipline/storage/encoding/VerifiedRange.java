@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes of one sequence, which kernels read in place from a verified copy. The copy is a
  * <i>window</i> in the thread's ring buffer. A block is copied and verified when it is first read,
- * and serves later passes over the chunk until the ring overwrites it.
+ * and serves later passes over the chunk until the ring overwrites it. {@link ChecksummedFile} says
+ * why kernels do not read the mapping.
  */
 final class VerifiedRange {
   /** The most bytes of one {@link #loadBytes} call. A range of this size has only one window. */
