@@ -2,6 +2,8 @@
 
 With caches off, long-range and ad-hoc aggregates over a few hundred groups took half of the CPU of the reference mix, so the cost per row of filter, decode and aggregate decides the mix.
 
+Later work is in [narrow-scans.md](narrow-scans.md).
+
 Unless stated otherwise, figures are CPU nanoseconds per scanned row from `ScanStudy`: 6.3 million generated rows of 40 columns in a warm page cache, six scans and one merge, median of five rounds. The 32-vCPU EPYC machine was shared (load average 12 to 150), and the same code varied by up to 2x between runs. Columns marked "side by side" ran at the same time; only large differences mean anything elsewhere.
 
 ## Group IDs per row against slots per code

@@ -23,7 +23,7 @@ abstract sealed class CodedChunk implements ColumnChunk
   }
 
   /** Rows are filtered by lookup if at most one in this many is selected. */
-  private static final int MIN_LOOKUP_SPARSITY = 64;
+  private static final int MIN_LOOKUP_SPARSITY = 256;
 
   final RowCodes codes;
   private @Nullable Domain lastDomain;
