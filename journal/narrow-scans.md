@@ -24,8 +24,8 @@ Every answer was bit for bit that of e02036e, floating-point sums included.
 | `unfiltered`, 8 | 2,276; 2,075; 2,387 | 1,375; 1,381; 1,526 | 1.60 | 1.57 | 132 |
 | `selective`, the same 8 | 1,135; 1,248; 1,266 | 661; 687; 704 | 1.78 | 1.72 | 197 |
 
-Shapes whose filters keep a few rows per chunk gained nothing: 16 of them took 0.94 to 1.16 times as long.
-One threshold changed after the table's runs, for those shapes. With `-XX:UseAVX=2`, one run of seed 1 gave 1.54, 1.61 and 2.35 for
+Shapes whose filters keep a few rows per chunk gained nothing: 16 of them took 0.86 to 1.08 times as long.
+One threshold changed after the table's runs, because of such shapes of seed 2. With `-XX:UseAVX=2`, one run of seed 1 gave 1.54, 1.61 and 2.35 for
 `random`, `unfiltered` and `selective`. Recorded scans of the mixes, with caches off, gained 1.3 times in `reference.long_range` and `wide.long`,
 1.1 in `drill-down.long` and `reference.ad_hoc`, and 1.03 to 1.18 in lookups, searches and dashboards.
 SSB, TPC-H, loads and 250 columns were not timed.
@@ -55,7 +55,7 @@ Compressing lanes with AVX2 raised its `unfiltered` ratio from 1.31 to 1.61.
 | Bins of two doubles with four decimals | 55 | 5.4 | `WidenedCodes` for decimals and NULLs |
 | Bins of full-precision doubles | 19 | 3.7 | `BinCodes` |
 | The hour in a joined time zone | 45 | 3.0 | `TimeOperands` |
-| A joined column of 4 or so values, and the day | 6.4 | 2.4 | The join key's codes are mapped once per scan |
+| A joined column of few values, and the day | 6.4 | 2.4 | The join key's codes are mapped once per scan |
 | Joined columns of thousands of values | 10; 6.5; 5.0 | 6.8; 4.2; 5.0 | The same. Scalar additions dominate. |
 
 ## Summing doubles as integers
@@ -89,10 +89,10 @@ The rest of the profile is flat: no kernel has over 7%. A ratio of 4 would need 
 ## What failed
 
 - **Narrow arguments alone gained 1.1 times.** I had estimated 1.5 from cycle counts on an idle core.
-- **Keys and residuals in two scalar passes** were as slow as the compensated sum. Packing both into one word fixed that.
+- **Keys and residuals in two scalar passes** took as much of the profile as the compensated sum. Packing both into one word fixed that.
 - **Extremes as offsets per chunk** restarted every slot in each chunk, so the branch was unpredictable: 3,000 groups took 1.7 times as long as before. The slots now keep keys across chunks.
 - **Setting bits in memory** to turn a list of positions into a bitmap took 11% of `selective`, against 5% through an array of flags.
-- **A rank search per looked-up row** took 16 ns. Ranks of whole words are faster above one row in 512.
+- **A rank search per looked-up row** took about 16 ns, by the profile. Ranks of whole words are faster above one row in 512.
 - **Filtering by lookup below one row in 64** made shapes with three selective filters up to 20% slower. It now starts at one in 256.
 - **Hiding memory latency.** Touching later pages first, or copying several blocks in turn, gained under 8%, and usually lost. One copy of 16 blocks gained 10% of the copy, and was not built.
 - **No measurable effect:** the Vector API without bounds checks, `FreqInlineSize=325`, masked passes up to 32 codes, a ring of 256 KiB, and widening offsets before the scalar addition.
