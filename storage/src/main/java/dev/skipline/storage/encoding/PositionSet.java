@@ -4,6 +4,7 @@ import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ByteSink;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -22,8 +23,15 @@ final class PositionSet {
   private final int memberCount;
   private final int membersOffset;
   private final boolean isBitmap;
+  private final int length;
+
+  /** The bitmap of a list's {@link #convertedPages}; a scan visits a sparse column repeatedly. */
+  private long[] convertedWords = LongArrays.EMPTY_ARRAY;
+
+  private long convertedPages;
 
   PositionSet(ChecksummedFile file, ByteCursor descriptor, int length) {
+    this.length = length;
     memberCount = descriptor.readVarInt(length - 1);
     membersOffset = countRanks(length) * Short.BYTES;
     isBitmap = usesBitmap(memberCount, length);
@@ -180,9 +188,7 @@ final class PositionSet {
    * SelectedRange#MAX_ROWS} long.
    */
   int readPositions(int from, int to, int[] output) {
-    return isBitmap
-        ? readBitmapPositions(from, to, output)
-        : readListedPositions(from, to, from, output);
+    return isBitmap ? readBitmapPositions(from, to, output) : readListedPositions(from, to, output);
   }
 
   /**
@@ -194,25 +200,77 @@ final class PositionSet {
     return BitmapKernels.countBits(buffers.positionWords, 0, Math.ceilDiv(to - from, Long.SIZE));
   }
 
-  /** Like {@link #readWords}. It overwrites {@code buffers.targets}. */
+  /** Like {@link #readWords}, without counting. */
   void copyWords(int from, int to, ReadBuffers.Level buffers) {
     long[] words = buffers.positionWords;
     int wordCount = Math.ceilDiv(to - from, Long.SIZE);
     if (isBitmap) {
       int position = loadGroups(from, to) + membersOffset + from / Byte.SIZE;
       BitmapKernels.convertToWords(data.getBytes(), position, wordCount, words);
-      words[wordCount - 1] &= -1L >>> -to;
+    } else if (convertedPages == 0 && to - from < SelectedRange.MAX_ROWS) {
+      convertListToWords(from & -GROUP_LENGTH, to, words, 0);
+      System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
+    } else {
+      convertPages(from, to);
+      System.arraycopy(convertedWords, from / Long.SIZE, words, 0, wordCount);
+    }
+    words[wordCount - 1] &= -1L >>> -to;
+  }
+
+  private void convertPages(int from, int to) {
+    long pages = ColumnChunk.getAllPages(to) & (-1L << (from / ColumnChunk.PAGE_ROWS));
+    if ((pages & ~convertedPages) == 0) {
       return;
     }
-    Arrays.fill(words, 0, wordCount, 0);
-    int[] members = buffers.targets;
-    for (int start = from; start < to; start += SelectedRange.MAX_ROWS) {
-      int count =
-          readListedPositions(start, Math.min(to, start + SelectedRange.MAX_ROWS), from, members);
-      for (int i = 0; i < count; i++) {
-        words[(members[i] >>> 6) & (words.length - 1)] |= 1L << members[i];
+    if (convertedPages == 0) {
+      convertedWords = new long[ColumnChunk.countPages(length) * ColumnChunk.PAGE_WORDS];
+    }
+    int start = from & -ColumnChunk.PAGE_ROWS;
+    int end = Math.min(length, ColumnChunk.countPages(to) * ColumnChunk.PAGE_ROWS);
+    convertListToWords(start, end, convertedWords, start / Long.SIZE);
+    convertedPages |= pages;
+  }
+
+  /** Writes the words of whole groups, of which the first starts at {@code from}. */
+  private void convertListToWords(int from, int to, long[] words, int firstWord) {
+    int firstGroup = from / GROUP_LENGTH;
+    int endGroup = Math.ceilDiv(to, GROUP_LENGTH);
+    int origin = loadGroups(from, to);
+    int members = origin + membersOffset;
+    byte[] bytes = data.getBytes();
+    boolean[] flags = ReadBuffers.get().flags;
+    int batchGroups = SelectedRange.MAX_ROWS / GROUP_LENGTH;
+    int next = members + getGroupRank(bytes, origin, firstGroup);
+    for (int batch = firstGroup; batch < endGroup; batch += batchGroups) {
+      int count = Math.min(batchGroups, endGroup - batch);
+      Arrays.fill(flags, 0, count * GROUP_LENGTH, false);
+      for (int group = 0; group < count; group++) {
+        int endRank = getGroupRank(bytes, origin, batch + group + 1);
+        next = setFlags(bytes, next, members + endRank, flags, group * GROUP_LENGTH);
+      }
+      BitmapKernels.packFlags(
+          flags,
+          count * GROUP_LENGTH / Long.SIZE,
+          words,
+          firstWord + (batch - firstGroup) * GROUP_LENGTH / Long.SIZE);
+    }
+  }
+
+  /**
+   * Sets the flag at {@code offset} plus each of {@code lowBytes[from..to)}, and returns {@code
+   * to}. A step takes eight members, repeating the first in place of missing ones, so that a sparse
+   * group has no unpredictable branch.
+   */
+  private static int setFlags(byte[] lowBytes, int from, int to, boolean[] flags, int offset) {
+    for (int next = from; next < to; next += Math.min(Long.BYTES, to - next)) {
+      long members = LittleEndian.getLong(lowBytes, next);
+      long present = -1L >>> -(Math.min(Long.BYTES, to - next) * Byte.SIZE);
+      members = (members & present) | ((members & 0xFF) * 0x0101010101010101L & ~present);
+      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+        flags[offset + ((int) (members >>> shift) & 0xFF)] = true;
       }
     }
+    return to;
   }
 
   private int readBitmapPositions(int from, int to, int[] output) {
@@ -228,8 +286,7 @@ final class PositionSet {
     return count;
   }
 
-  /** Writes the members less {@code base}. */
-  private int readListedPositions(int from, int to, int base, int[] output) {
+  private int readListedPositions(int from, int to, int[] output) {
     int firstRank = getRank(from);
     int origin = loadGroups(from, to);
     byte[] bytes = data.getBytes();
@@ -240,12 +297,12 @@ final class PositionSet {
           bytes,
           origin + membersOffset + firstRank + count,
           end - count,
-          group * GROUP_LENGTH - base,
+          group * GROUP_LENGTH - from,
           output,
           count);
       count = end;
     }
-    while (count > 0 && output[count - 1] >= to - base) {
+    while (count > 0 && output[count - 1] >= to - from) {
       count--;
     }
     return count;
