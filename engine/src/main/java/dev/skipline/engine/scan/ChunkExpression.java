@@ -63,6 +63,7 @@ final class ChunkExpression {
   private final @Nullable NumericTextReader numericText;
   private @Nullable BinCodes binCodes;
   private @Nullable BranchCodes branchCodes;
+  private @Nullable SearchCodes searchCodes;
 
   /** Positive until enough rows have passed to repay looking for bins and branches. */
   private int rowsUntilAnalysis;
@@ -181,10 +182,10 @@ final class ChunkExpression {
               lookupCodes::readDictionary);
     } else if (columns.size() == 1 && !hasLookup) {
       CodedValues coded = prepareColumn(rowCount, prefersFewCodes);
-      if (coded != null || !prefersFewCodes || findPlainColumn() != null) {
+      if (coded != null || (!prefersFewCodes && textColumns.isEmpty()) || findPlainColumn() != null) {
         return coded;
       }
-      codedValues = prepareParts(rowCount, true);
+      codedValues = prepareParts(rowCount, prefersFewCodes);
     } else {
       codedValues = prepareParts(rowCount, prefersFewCodes);
     }
@@ -225,6 +226,7 @@ final class ChunkExpression {
       rowsUntilAnalysis -= rowCount;
       if (rowsUntilAnalysis <= 0) {
         branchCodes = BranchCodes.create(expression, reader);
+        searchCodes = branchCodes == null ? SearchCodes.create(expression, reader) : null;
         binCodes =
             BinCodes.isBin(expression)
                 ? new BinCodes(expression, columns.values().iterator().next(), reader)
@@ -233,6 +235,9 @@ final class ChunkExpression {
     }
     if (prefersFewCodes && branchCodes != null) {
       return branchCodes.prepareChunk();
+    }
+    if (prefersFewCodes && searchCodes != null) {
+      return searchCodes.getValues();
     }
     if (prefersFewCodes && binCodes != null) {
       return binCodes.prepareChunk();
@@ -247,6 +252,7 @@ final class ChunkExpression {
     CodedValues coded = prepareChunk(rowCount, true);
     if (!(coded instanceof CodedValues.Mapped mapped)
         || mapped.source() instanceof BranchCodes
+        || mapped.source() instanceof SearchCodes
         || mapped.source() instanceof BinCodes
         || expression instanceof Expression.ColumnReference) {
       return coded;

@@ -61,6 +61,16 @@ final class ColumnReader implements ColumnChunk.RangeEstimator {
     return Domain.ofValues(column.type(), Collections.singleton(null)).complement();
   }
 
+  /** Also counts the pages of {@code selection} as read. */
+  void removeNulls(RowSelection selection) {
+    long pages = selection.getPages();
+    ColumnChunk source = accessPages(pages);
+    if (source.getNullCount() > 0) {
+      selection.retainPages(
+          source.retainMatches(getNonNullDomain(), pages, selection.getBitmap()));
+    }
+  }
+
   Segment getSegment() {
     return owner.getSegment();
   }

@@ -95,7 +95,7 @@ final class EncodedSearch {
       return false;
     }
     Cancellation.checkCurrent();
-    removeNulls(selection);
+    column.removeNulls(selection);
     selection.retainPages(
         text.retainMatches(compiled, selection.getPages(), selection.getBitmap()));
     return true;
@@ -115,7 +115,7 @@ final class EncodedSearch {
     }
     RowSelection candidates = selection;
     if (!chunkSearch.expected()) {
-      removeNulls(selection);
+      column.removeNulls(selection);
       candidates = selection.getScratch();
       candidates.copyFrom(selection);
     }
@@ -138,14 +138,5 @@ final class EncodedSearch {
       selection.removeAll(candidates);
     }
     return true;
-  }
-
-  private void removeNulls(RowSelection selection) {
-    long pages = selection.getPages();
-    ColumnChunk chunk = column.accessPages(pages);
-    if (chunk.getNullCount() > 0) {
-      selection.retainPages(
-          chunk.retainMatches(column.getNonNullDomain(), pages, selection.getBitmap()));
-    }
   }
 }

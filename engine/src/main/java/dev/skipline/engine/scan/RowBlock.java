@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.ColumnChunk;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import static java.util.Objects.requireNonNull;
@@ -95,6 +96,24 @@ final class RowBlock {
   /** Returns the length of an array into which the block can be read. */
   int getCapacity() {
     return findBitmap() == null ? count : count + PAGE_ROWS;
+  }
+
+  /** Makes {@code selection} the rows of this block. */
+  void selectRows(RowSelection selection) {
+    selection.selectPages(pages, ColumnChunk.MAX_ROWS);
+    long[] words = selection.getBitmap();
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      if (bitmap == null) {
+        Arrays.fill(words, firstWord, firstWord + PAGE_WORDS, 0);
+      } else {
+        System.arraycopy(bitmap, firstWord, words, firstWord, PAGE_WORDS);
+      }
+    }
+    for (int index = 0; bitmap == null && index < count; index++) {
+      int row = listRows()[index];
+      words[row / Long.SIZE] |= 1L << row;
+    }
   }
 
   ChunkRows toChunkRows() {

@@ -80,7 +80,10 @@ class EncodedTextTest extends ScanFixture {
     for (int iteration = 0; iteration < 50; iteration++) {
       checkGroups(generateKey(), generateSelection());
     }
-    for (int iteration = 0; iteration < 6; iteration++) {
+    for (int iteration = 0; iteration < 4; iteration++) {
+      Expression search = generatePredicate();
+      checkGroups(search, generateSelection());
+      checkTextAggregates(createCall("case", search, "a", "b"), generateSelection());
       checkTextAggregates(iteration < 2 ? TEXT : generateSlice(TEXT), generateSelection());
     }
   }
