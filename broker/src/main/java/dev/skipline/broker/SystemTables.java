@@ -11,6 +11,7 @@ import dev.skipline.catalog.maintenance.CompactionPolicy;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.OverwriteHistory;
 import dev.skipline.catalog.state.PartSets;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.core.schema.Column;
@@ -56,7 +57,14 @@ record SystemTables(CatalogClient catalog, FileClient files) {
     }
   }
 
-  private record RemovalRow(Removal removal, List<Part> parts, List<LoadRecord> successors) {}
+  /** {@code table} is the current definition, unless the table was dropped. */
+  private record RemovalRow(
+      Removal removal, TableSchema table, List<Part> parts, List<LoadRecord> successors) {
+    @Nullable String findColumnName() {
+      Column column = table.getHistory().droppedColumnsByRemoval().get(removal.id());
+      return column == null ? null : column.name();
+    }
+  }
 
   private record RetainedFileRow(long removalId, StoredFile file) {}
 
@@ -250,6 +258,14 @@ record SystemTables(CatalogClient catalog, FileClient files) {
             "file_count",
             DataType.BIGINT,
             row -> row.readOrigin(origin -> (long) origin.fileCount()))
+        .addColumn(
+            "overwritten_row_count",
+            DataType.BIGINT,
+            row ->
+                row.load().getOverwrites().applied().stream()
+                    .map(OverwriteHistory.Overwrite::removedRowCount)
+                    .reduce(Long::sum)
+                    .orElse(null))
         .buildTable("loads", SystemTables::streamLoads);
   }
 
@@ -282,7 +298,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
     DataType textArray = DataType.ofArray(DataType.TEXT);
     return new TableBuilder<RemovalRow>()
         .addColumn("removal_id", DataType.BIGINT, row -> row.removal().id())
-        .addColumn("table_name", DataType.TEXT, row -> row.removal().schema().name())
+        .addColumn("table_name", DataType.TEXT, row -> row.table().name())
         .addColumn("cause", DataType.TEXT, row -> Ascii.toLowerCase(row.removal().kind().name()))
         .addColumn("load_ids", textArray, row -> listLiveLoadIds(row.removal().loads()))
         .addColumn("replaced_by", textArray, row -> listLiveLoadIds(row.successors()))
@@ -303,6 +319,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
             row -> TimeUnit.MILLISECONDS.toMicros(row.removal().timeMillis()))
         .addColumn(
             "remaining_seconds", DataType.DOUBLE, row -> row.removal().remainingMillis() / 1e3)
+        .addColumn("column_name", DataType.TEXT, RemovalRow::findColumnName)
         .buildTable(
             "removals",
             state ->
@@ -310,8 +327,21 @@ record SystemTables(CatalogClient catalog, FileClient files) {
                     .map(removal ->
                         new RemovalRow(
                             removal,
+                            findLatestSchema(state, removal),
                             state.retained().listParts(removal),
                             removal.listSuccessors(state))));
+  }
+
+  private static TableSchema findLatestSchema(CatalogState state, Removal removal) {
+    Table table = state.findTable(removal.schema().id());
+    return table != null
+        ? table.schema()
+        : state
+            .retained()
+            .streamDroppedTables()
+            .filter(schema -> schema.id() == removal.schema().id())
+            .findFirst()
+            .orElse(removal.schema());
   }
 
   private static List<String> listLiveLoadIds(List<LoadRecord> loads) {
@@ -446,7 +476,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
   private static Stream<PartRow> streamParts(CatalogState state) {
     return state.tables().values().stream()
         .flatMap(table -> {
-          Map<Integer, String> names = mapProjectionNames(table.schema());
+          Map<Integer, String> names = mapProjectionNames(table.createBuildSchema(_ -> true));
           return table.partsByProjection().values().stream()
               .flatMap(PartSet::streamParts)
               .map(

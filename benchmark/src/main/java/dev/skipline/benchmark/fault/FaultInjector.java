@@ -128,6 +128,13 @@ final class FaultInjector {
     }
   }
 
+  void damageAllCopies(Set<String> fileIds) throws IOException {
+    faults.add("damage all copies of " + fileIds.size() + " files");
+    for (VirtualHost host : cluster.listHosts(Role.STORAGE)) {
+      runWhilePaused(host, () -> host.getDisk().damageDataFiles(fileIds, random));
+    }
+  }
+
   void overwriteDataFiles(VirtualHost host) throws IOException {
     faults.add("overwrite files of " + host);
     runWhilePaused(host, () -> host.getDisk().overwriteDataFiles(0.5, random));

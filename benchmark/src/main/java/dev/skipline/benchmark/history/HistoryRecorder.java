@@ -26,6 +26,8 @@ public final class HistoryRecorder {
   private static final int MAX_WRITE_PAUSE_MILLIS = 1200;
   private static final int SCHEMA_CHANGE_PAUSE_MILLIS = 8000;
   private static final int BULK_REPLACEMENT_PAUSE_MILLIS = 20_000;
+  private static final int LEARNING_ON_MILLIS = 40_000;
+  private static final int LEARNING_OFF_MILLIS = 20_000;
   private static final int QUERIES_PER_REPORT = 40;
   private static final int QUERIES_PER_LARGE_GROUPING = 300;
   private static final int MAX_EXCHANGE_PAUSE_MILLIS = 1500;
@@ -53,8 +55,10 @@ public final class HistoryRecorder {
   public void recordDuring(Workers.Task foreground, Workers.Task... extraClients)
       throws IOException, SQLException, InterruptedException {
     RestoringClient restorer = new RestoringClient(context, createRandom(-2));
+    TransactionClient transactions = new TransactionClient(context);
     try (var connection = context.openConnection(0)) {
       restorer.createTable(connection);
+      transactions.createTables(connection);
       for (String statement : context.table().renderDdl()) {
         ConnectionPool.executeSql(connection, statement);
       }
@@ -74,6 +78,8 @@ public final class HistoryRecorder {
             _ -> restorer.runWrites()));
     tasks.addAll(List.of(extraClients));
     tasks.add(this::runExchanges);
+    tasks.add(index -> transactions.runInserts(createRandom(index)));
+    tasks.add(index -> transactions.runMoves(createRandom(index)));
     Workers.runTasks(
         tasks.size(),
         tasks.size(),
@@ -84,9 +90,13 @@ public final class HistoryRecorder {
             context.stopSignal().countDown();
           }
         });
-    if (!new WritingClient(context.withTimeout(FINAL_LOAD_TIMEOUT), createRandom(-4))
-        .runLoad(context.nextLoadNumber().getAndIncrement(), null)) {
+    WritingClient finalClient =
+        new WritingClient(context.withTimeout(FINAL_LOAD_TIMEOUT), createRandom(-4));
+    if (!finalClient.runLoad(context.nextLoadNumber().getAndIncrement(), null)) {
       context.history().appendViolation("recovery: the final load was not acknowledged");
+    }
+    if (!finalClient.sendRequest("check moved rows", false, transactions::checkTables)) {
+      context.history().appendViolation("P1: the final check of the moved rows failed");
     }
     try (ReadingClient client = new ReadingClient(context)) {
       for (int broker = 0; broker < context.urls().size(); broker++) {
@@ -96,6 +106,25 @@ public final class HistoryRecorder {
         }
       }
     }
+  }
+
+  /**
+   * Makes the cluster learn from this small table, and drop what it has learned once a minute, so
+   * that faults also meet the caches and scans that rollups replace. It changes cluster settings.
+   */
+  public void cycleLearning() throws IOException, InterruptedException {
+    WritingClient client = new WritingClient(context, createRandom(-3));
+
+    boolean isLearning = false;
+    do {
+      isLearning = !isLearning;
+      for (String setting :
+          List.of("learning_threshold = '10ms'", "learning = " + (isLearning ? "on" : "off"))) {
+        String statement = "ALTER SYSTEM SET skipline." + setting;
+        client.sendRequest(
+            statement, false, connection -> ConnectionPool.executeSql(connection, statement));
+      }
+    } while (context.continueAfter(isLearning ? LEARNING_ON_MILLIS : LEARNING_OFF_MILLIS));
   }
 
   public String getTableName() {
@@ -134,7 +163,7 @@ public final class HistoryRecorder {
                 HistoryEntry.Digest.of(query, rows)));
   }
 
-  /** Sends recurring queries that no rollup serves. */
+  /** Sends recurring queries that only learned rollups can serve. */
   public void runReports(int clientIndex) throws IOException, SQLException, InterruptedException {
     runReads(
         clientIndex,

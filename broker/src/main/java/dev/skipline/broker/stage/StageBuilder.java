@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
-import dev.skipline.broker.table.TableReader;
+import dev.skipline.broker.table.LearningReader;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -21,6 +21,7 @@ import dev.skipline.planner.database.TableQuery;
 import dev.skipline.planner.fragment.DivisibleWindows;
 import dev.skipline.planner.fragment.FragmentedPlan;
 import dev.skipline.planner.fragment.StagePlan;
+import dev.skipline.worker.read.HeldRows;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates the stages of one gather. */
 public final class StageBuilder {
   private final StageContext context;
-  private final Function<Plan.RemoteScan, TableReader> readers;
+  private final Function<Plan.RemoteScan, LearningReader> readers;
   private final BrokerPlans plans;
 
   /** The results of the {@link StagePlan.Groups} that no stage has taken yet, by their scans. */
@@ -41,7 +42,7 @@ public final class StageBuilder {
       Router router,
       QueryContext query,
       BrokerPlans plans,
-      Function<TableQuery, TableReader> readerFactory) {
+      Function<TableQuery, LearningReader> readerFactory) {
     context = StageContext.create(router, query, plans.policy(), plans.operators());
     readers = readerFactory.compose(plans::resolveScan);
     this.plans = plans;
@@ -62,7 +63,12 @@ public final class StageBuilder {
       scannedGroups.values().forEach(BatchCursor::close);
       throw failure;
     }
-    return new BatchCursor() {
+    return new HeldRows() {
+      @Override
+      public List<Split> takeSplits() {
+        return rows instanceof HeldRows held ? held.takeSplits() : List.of();
+      }
+
       @Override
       public @Nullable Batch readBatch() {
         return rows.readBatch();

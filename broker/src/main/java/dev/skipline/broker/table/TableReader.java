@@ -23,6 +23,7 @@ import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.access.GroupingIndexes;
 import dev.skipline.planner.access.PartPruner;
 import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.ReadObserver;
 import dev.skipline.planner.access.RollupPlan;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
@@ -55,12 +56,22 @@ public final class TableReader {
       ResultCache cache,
       TopGroupsHistory history,
       QueryContext context) {
+    this(query, storage, cache, history, context, ReadObserver.NONE);
+  }
+
+  public TableReader(
+      TableQuery query,
+      PartStorage storage,
+      ResultCache cache,
+      TopGroupsHistory history,
+      QueryContext context,
+      ReadObserver observer) {
     this.query = query;
     this.context = context;
     this.cache = cache;
     this.history = history;
     maxCollectedBytes = context.getMemory().getLimitBytes() / COLLECTED_MEMORY_DIVISOR;
-    scanner = new PartScanner(query.table(), storage, context);
+    scanner = new PartScanner(query.table(), storage, context, observer);
     planner = new AccessPlanner(query, scanner.pruner());
   }
 
@@ -194,7 +205,8 @@ public final class TableReader {
 
   /** Returns the final batches of an auxiliary query, whatever their size. */
   private List<Batch> collectGroups(TableQuery other, boolean prunesGroups) {
-    TableReader reader = new TableReader(other, scanner.storage(), cache, history, context);
+    TableReader reader =
+        new TableReader(other, scanner.storage(), cache, history, context, scanner.observer());
     reader.maxCollectedBytes = Long.MAX_VALUE;
     return reader.readGroups(
         reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);

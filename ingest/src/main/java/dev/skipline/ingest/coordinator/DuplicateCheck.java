@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class DuplicateCheck {
     REPLACING,
     PRESENT,
     LOST,
+    OVERWRITTEN,
     EXPIRED,
     OTHER_OPTIONS,
     NEW_PARTITION_COLUMN,
@@ -48,6 +50,7 @@ final class DuplicateCheck {
   private final List<FileDigest> files;
   private final List<String> contentDigests;
   private final List<String> replacedLoadIds;
+  private final boolean isOverwrite;
 
   /**
    * @param files the named inputs that have rows
@@ -58,7 +61,9 @@ final class DuplicateCheck {
       LossRecovery recovery,
       List<FileDigest> files,
       List<String> contentDigests,
-      List<String> replacedLoadIds) {
+      List<String> replacedLoadIds,
+      boolean isOverwrite) {
+    this.isOverwrite = isOverwrite;
     this.policy = policy;
     this.recovery = recovery;
     this.files = files;
@@ -78,7 +83,11 @@ final class DuplicateCheck {
           original.loadId());
     }
     throw new SqlException(
-        SqlState.DUPLICATE_FILE, "the content is already loaded under the same load ID");
+        SqlState.DUPLICATE_FILE,
+        "the content is already loaded under the same load ID"
+            + (original.hasOverwrittenRows()
+                ? ", and a range with its rows was overwritten later"
+                : ""));
   }
 
   /** Checks {@code load} in {@code state}, and returns it with the precondition for its commit. */
@@ -99,7 +108,11 @@ final class DuplicateCheck {
       return load.withDuplicateCheck(createUniqueFile(load), null, null);
     }
     List<String> entries =
-        files.stream().map(FileDigest::entry).filter(Objects::nonNull).distinct().toList();
+        Stream.concat(
+                files.stream().map(FileDigest::entry), files.stream().map(FileDigest::pathEntry))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     return load.withDuplicateCheck(
         null,
         entries.isEmpty() ? null : LoadedFiles.of(entries),
@@ -131,6 +144,10 @@ final class DuplicateCheck {
     for (LoadRecord load : state.getLoads(recovery.tableId()).values()) {
       List<FileMatcher.Match> matches =
           load.loadId().startsWith(idPrefix) ? matcher.findMatches(load) : List.of();
+      if (isOverwrite && !hasOrHadContent(load)) {
+        // An overwrite removes the earlier rows of its files, so only its own repetition matters.
+        continue;
+      }
       boolean hasExpiredRows = !matches.isEmpty() && load.lacksRows(table, Long.MIN_VALUE);
       for (FileMatcher.Match match : matches) {
         Status status = classifyMatch(match, hasExpiredRows, loadId);
@@ -146,6 +163,12 @@ final class DuplicateCheck {
         .map(findings::get)
         .filter(finding -> finding != null && finding.status != Status.REPLACING)
         .toList();
+  }
+
+  private boolean hasOrHadContent(LoadRecord load) {
+    return Stream.concat(Stream.of(load.digest()), load.supersededDigests().stream())
+        .map(LoadDigests::computeContentDigest)
+        .anyMatch(contentDigests::contains);
   }
 
   /** Returns null if the match does not keep the file from being loaded. */
@@ -165,6 +188,9 @@ final class DuplicateCheck {
     }
     if (!hasSameRows) {
       return match.lacksPartitionColumn() ? Status.NEW_PARTITION_COLUMN : Status.OTHER_OPTIONS;
+    }
+    if (load.hasOverwrittenRows()) {
+      return Status.OVERWRITTEN;
     }
     return load.incomplete() ? Status.LOST : hasExpiredRows ? Status.EXPIRED : Status.PRESENT;
   }
@@ -225,7 +251,7 @@ final class DuplicateCheck {
   /** Throws if a file may be in a load whose digest cannot show that. */
   private void checkLoadsWithoutEntries(CatalogState state) {
     String idPrefix = policy.idPrefix();
-    if (idPrefix == null) {
+    if (idPrefix == null || isOverwrite) {
       return;
     }
     TableSchema schema = state.getTable(recovery.tableId()).schema();
@@ -239,6 +265,9 @@ final class DuplicateCheck {
   private static String describeProblem(Finding finding, String loadId) {
     return switch (finding.status) {
       case LOST -> "which has lost rows; send all of its files with its ID as --load-id";
+      case OVERWRITTEN ->
+          "from which a range overwrite removed rows; restore its removal (see system.removals), or use --replace-range"
+              + " with a new --load-id";
       case EXPIRED ->
           "from which retention removed rows; use --allow-identical-files to add all rows again,"
               + " or --replace with its ID so that the remaining ones are not doubled";
@@ -246,8 +275,8 @@ final class DuplicateCheck {
           "which read it with other options; use --replace with its ID, or"
               + " --allow-identical-files to add the rows again";
       case NEW_PARTITION_COLUMN ->
-          "which is older than a partition column in its path; use --replace with its ID to fill"
-              + " that column, or --allow-identical-files to add the rows again";
+          "which was read before a partition column in its path was added, renamed or dropped; use"
+              + " --replace with its ID to read it again, or --allow-identical-files to add the rows again";
       case REMOVED ->
           "which was removed or replaced; restore that load, or use %s to add the rows again"
               .formatted(

@@ -53,7 +53,7 @@ class FileMatcherTest {
     String digest = sumDigests(loadedFiles);
     return new LoadRecord(
         "x", 1, digest, 1, 1, 1, 0, List.of(), false, 1, List.of(), false, null, origin, 0, null,
-        List.of(), Map.of(), null);
+        List.of(), Map.of(), null, null);
   }
 
   private static List<String> findNames(List<FileDigest> newFiles, List<FileDigest> loadedFiles) {
@@ -75,6 +75,13 @@ class FileMatcherTest {
   private static FileDigest createFile(String name, int contentId) {
     String digest = DigestingStream.hashStrings(List.of("content " + contentId));
     return new FileDigest(
-        name, digest, false, DigestingStream.hashStrings(List.of(digest)), null, Map.of(), null);
+        name,
+        digest,
+        false,
+        DigestingStream.hashStrings(List.of(digest)),
+        null,
+        Map.of(),
+        null,
+        null);
   }
 }
