@@ -182,7 +182,9 @@ final class ChunkExpression {
               lookupCodes::readDictionary);
     } else if (columns.size() == 1 && !hasLookup) {
       CodedValues coded = prepareColumn(rowCount, prefersFewCodes);
-      if (coded != null || (!prefersFewCodes && textColumns.isEmpty()) || findPlainColumn() != null) {
+      if (coded != null
+          || (!prefersFewCodes && textColumns.isEmpty())
+          || findPlainColumn() != null) {
         return coded;
       }
       codedValues = prepareParts(rowCount, prefersFewCodes);

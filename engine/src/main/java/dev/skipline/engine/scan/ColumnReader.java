@@ -66,8 +66,7 @@ final class ColumnReader implements ColumnChunk.RangeEstimator {
     long pages = selection.getPages();
     ColumnChunk source = accessPages(pages);
     if (source.getNullCount() > 0) {
-      selection.retainPages(
-          source.retainMatches(getNonNullDomain(), pages, selection.getBitmap()));
+      selection.retainPages(source.retainMatches(getNonNullDomain(), pages, selection.getBitmap()));
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.ColumnChunk;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.ChunkRows;
+import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
