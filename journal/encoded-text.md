@@ -28,10 +28,10 @@ Its figures are the least CPU ns per table row of three to six executions, for t
 | | `~ '(12\|34)[0-9]{2}9$'` | 55 | 4.5 |
 | Vector gathers instead of scalar lookups | Key `substr`; `LIKE '%1234%'` | 3.6; 3.7 (before this step) | 2.6; 2.8 |
 | Words to `NumericText` | `IN (subquery)` of phone numbers | 25 | 9.3 |
-| | Key `left(number, 7)` with 540,000 combinations; `right(number, 2)` of mixed lengths | 44; 40 | 9.5; 6.3 |
-| | Top 10 of 27 million numbers | 30 | 21 |
+| | Key `left(number, 7)` with too many combinations for codes; `right(number, 2)` of mixed lengths | 44; 40 | 9.5; 6.3 |
+| | Top 10 numbers by count | 30 | 21 |
 | | Distinct numbers per day; with the vector deduplication of the partitioned aggregation | 35 | 29; 20 |
-| NULLs removed by bitmap | Distinct hexadecimal identifiers, mostly NULL | 51 | 40 |
+| NULLs removed by bitmap | Distinct hexadecimal identifiers with NULLs | 51 | 40 |
 | The extreme so far as a filter | `max(number)` by region | 12 | 1.1 |
 | Byte sets instead of a literal in the compressed search | URL `ILIKE`; `~* 'go{2}gle/[a-z]+'` | 69; 332 | 40; 42 |
 | A vector filter in that search | URL `LIKE`; `ILIKE`; `~*`; a prefix | 30; 69; 332; 78 | 12; 12; 13; 18 |
@@ -40,7 +40,7 @@ Its figures are the least CPU ns per table row of three to six executions, for t
 
 With `-XX:UseAVX=2`, the `substr` key took 5.6, `LIKE '%a_c%1%'` 5.7, the URL `LIKE` 24 and the host 152.
 
-**Roofline.** Copying, verifying and unpacking the words of a phone number took about 0.7 ns of a filter's 2.8, and each of its three or four
+**Roofline.** Copying, verifying and unpacking the words of a phone number took about 0.8 ns of a filter's 2.8, and each of its three or four
 gathers about 0.5. Copying and verifying took 4.5 of the 12 ns for a URL. So both searches are at a quarter to a third of the
 speed of reading their input. Decompressing a URL takes 30 to 40 ns, and bounds every function that needs the whole string.
 
