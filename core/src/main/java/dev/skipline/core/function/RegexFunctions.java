@@ -16,6 +16,8 @@ import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.type.Utf8Text;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import java.util.ArrayList;
@@ -45,12 +47,20 @@ final class RegexFunctions {
     defineTest(registry, "regexp_like", "", TEXT, TEXT, TEXT);
     defineExtraction(registry, "substring", 1);
     defineExtraction(registry, "regexp_substr", 0);
+    registry
+        .define("regexp_instr", TEXT, TEXT)
+        .withConstants(1)
+        .withResult(INTEGER)
+        .asKernelFactory(call -> {
+          Regex regex = compileRegex(call, "");
+          return (arguments, rowCount) -> findPositions(regex, (TextVector) arguments[0], rowCount);
+        });
     defineFamily(registry, "regexp_match", TEXT_ARRAY, "tp|f", RegexFunctions::listGroups);
     defineFamily(registry, "regexp_split_to_array", TEXT_ARRAY, "tp|f", RegexFunctions::splitText);
     defineFamily(registry, "regexp_count", DataType.INTEGER, "tp|sf", RegexFunctions::countMatches);
     defineSelection(registry, "regexp_substr", "tps|nfg", Search::findSelectedGroup);
     defineFamily(
-        registry, "regexp_instr", DataType.INTEGER, "tp|snefg", RegexFunctions::getPosition);
+        registry, "regexp_instr", DataType.INTEGER, "tps|nefg", RegexFunctions::getPosition);
     for (String signature : List.of("tpr|f", "tprs|nf")) {
       defineKernels(
           registry,
@@ -362,6 +372,22 @@ final class RegexFunctions {
       count++;
     }
     return count;
+  }
+
+  /** Returns the 1-based position of the first match in each row, or 0. */
+  private static LongVector findPositions(Regex regex, TextVector text, int rowCount) {
+    TextVector matches = regex.createMatcher().extractGroup(text, rowCount, 0);
+    boolean isAscii = TextKernels.isAscii(text);
+    long[] positions = ScratchArrays.takeLongs(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      int start = text.starts()[row];
+      int match = matches.starts()[row];
+      if (!matches.isNull(row)) {
+        positions[row] =
+            1L + (isAscii ? match - start : Utf8Text.countCharacters(text.bytes(), start, match));
+      }
+    }
+    return new LongVector(rowCount, positions, text.nulls());
   }
 
   private static long getPosition(Search search) {
