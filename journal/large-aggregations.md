@@ -1,5 +1,7 @@
 # Millions of groups and exact distinct counts
 
+The scan of many groups has since been replaced (radix-aggregation.md).
+
 These queries are 2% of the reference mix. In the first cluster profile they took most of the storage nodes' CPU, a quarter of it in garbage collection, and 26 of 69 groupings exceeded a 360 MiB query limit.
 
 Unless stated otherwise, figures are CPU nanoseconds per scanned row from `ScanStudy`: 6.3 million generated rows of 40 columns in a warm page cache, six scans and one merge, median of five rounds. The 32-vCPU EPYC machine was shared (load average 12 to 150), and the same code varied by up to 2x between runs. Columns marked "side by side" ran at the same time; only large differences mean anything elsewhere.
