@@ -55,7 +55,7 @@ rows had less warm-up than the others.
 |---|---|
 | Duplicates are removed by writing values to their slots and compressing the table. | In isolation, 4.3 to 6.2 ns a value became 2.3 to 4.0 with AVX-512. With AVX2 there is no change. Linear probing took 5.3 to 9.2. |
 | A block of one group goes to its set in bulk. | Subscribers per day: 7.4 to 6.0 ns, together with the change above. |
-| Thousands of growing sets go through the partitions. | Subscribers by tower: 95 to 73 ns. Towers by subscriber: 1,265 to 110. |
+| Thousands of growing sets go through the partitions. | Subscribers by tower: 95 to 73 ns. |
 | A sort for the first rows of each group first drops rows by a hashed bound. | The sort's share of `DISTINCT ON` fell from 21% to 4%; the total did not measurably change. |
 
 Sparse distinct counts remain far from half of their cost. Writing runs takes 6 ns a value, and their merge on the node is serial. A
