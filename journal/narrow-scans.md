@@ -28,7 +28,8 @@ Shapes whose filters keep a few rows per chunk gained nothing: 16 of them took 0
 One threshold changed after the table's runs, because of such shapes of seed 2. With `-XX:UseAVX=2`, one run of seed 1 gave 1.54, 1.61 and 2.35 for
 `random`, `unfiltered` and `selective`. Recorded scans of the mixes, with caches off, gained 1.3 times in `reference.long_range` and `wide.long`,
 1.1 in `drill-down.long` and `reference.ad_hoc`, and 1.03 to 1.18 in lookups, searches and dashboards.
-SSB, TPC-H, loads and 250 columns were not timed.
+Through `bench shapes` at scale factor 0.5, with the other query changes since e02036e, SSB was unchanged: 0.99 times after 8 warm-up
+passes and 1.05 after 50, with single queries from 0.76 to 1.47. Five TPC-H scans gave 1.11. Neither was profiled. Loads and 250 columns were not timed.
 
 ## Each change
 
