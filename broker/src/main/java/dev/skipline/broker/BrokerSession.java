@@ -1,21 +1,19 @@
 package dev.skipline.broker;
 
-import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
-import dev.skipline.core.task.Cancellation;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
+import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +22,7 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
     implements SessionDatabase {
   @Override
   public Snapshot openSnapshot(QueryContext context) {
-    return broker.createSnapshot(
-        Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close));
+    return broker.createSnapshot(catalog.readStateUnlessCanceled());
   }
 
   @Override
@@ -59,8 +56,8 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
-  public void recordCopy(Set<Long> tableIds, long loadVersion) {
-    catalog.recordCopy(tableIds, loadVersion);
+  public void recordCopy(Table table, long loadVersion) {
+    catalog.recordCopy(table, loadVersion);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.ChunkRows;
+import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,24 @@ final class RowBlock {
   /** Returns the length of an array into which the block can be read. */
   int getCapacity() {
     return findBitmap() == null ? count : count + PAGE_ROWS;
+  }
+
+  /** Makes {@code selection} the rows of this block. */
+  void selectRows(RowSelection selection) {
+    selection.selectPages(pages, ColumnChunk.MAX_ROWS);
+    long[] words = selection.getBitmap();
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      if (bitmap == null) {
+        Arrays.fill(words, firstWord, firstWord + PAGE_WORDS, 0);
+      } else {
+        System.arraycopy(bitmap, firstWord, words, firstWord, PAGE_WORDS);
+      }
+    }
+    for (int index = 0; bitmap == null && index < count; index++) {
+      int row = listRows()[index];
+      words[row / Long.SIZE] |= 1L << row;
+    }
   }
 
   ChunkRows toChunkRows() {
