@@ -1,20 +1,21 @@
 package dev.skipline.engine.dense;
 
-import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
+import static java.util.Objects.requireNonNull;
 
 import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.storage.encoding.ArrayKernels;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The codes of one block of rows, and what the accumulators derive from them, computed once. */
 final class SlotRows {
-  /** Up to this many masked SIMD passes are faster than a scalar pass that adds values. */
-  private static final int MAX_MASKED_PASSES = HAS_COMPRESS ? 8 : INT_LANES / 4 + 1;
+  /** Up to this many masked SIMD passes are faster than one scalar pass. */
+  private static final int MAX_MASKED_PASSES = INT_LANES / 4 + 1;
 
-  /** The same for a scalar pass that only counts. */
-  private static final int MAX_COUNTING_PASSES = INT_LANES / 4 + 1;
+  /** The same for the passes that find which codes occur, 32 codes each. */
+  private static final int MAX_MARKED_CODES = INT_LANES / 2 * Integer.SIZE;
 
   static final int MAX_MASKED_CODES = MAX_MASKED_PASSES * OffsetKernels.PASS_CODE_COUNT;
 
@@ -84,6 +85,29 @@ final class SlotRows {
     }
   }
 
+  /**
+   * Whether the masked passes for longs of {@code bitCount} bits, with the extraction of their
+   * fields, are faster than {@code scalarPassCount} scalar passes.
+   */
+  boolean prefersMaskedFields(int bitCount, int scalarPassCount) {
+    int fieldCount = Math.max(1, Math.ceilDiv(bitCount, OffsetKernels.FIELD_BITS));
+    return codeCount <= MAX_MASKED_CODES
+        && fieldCount * (countMaskedPasses(0) + 1) <= scalarPassCount * MAX_MASKED_PASSES;
+  }
+
+  /**
+   * Like the method for offsets, for unsigned values of {@code bitCount} bits and several codes.
+   */
+  void sumByCode(long[] values, int bitCount) {
+    Arrays.fill(sums, 0);
+    fields = IntArrays.grow(fields, rowCount, 0);
+    for (int shift = 0; shift < Math.max(1, bitCount); shift += OffsetKernels.FIELD_BITS) {
+      ArrayKernels.extractFields(values, rowCount, shift, OffsetKernels.FIELD_MASK, fields);
+      OffsetKernels.sumByCode(
+          requireNonNull(codes), codeCount, fields, rowCount, shift, lanes, rowCounts, sums);
+    }
+  }
+
   long getCodeRowCount(int code) {
     return rowCounts[code];
   }
@@ -94,7 +118,7 @@ final class SlotRows {
 
   /** Adds 1 for each row to the state of one of its code's slots. */
   void addRowCounts(long[] states) {
-    if (codes == null || countMaskedPasses(0) > MAX_COUNTING_PASSES) {
+    if (codes == null || countMaskedPasses(0) > MAX_MASKED_PASSES) {
       DenseKernels.addConstant(getSlots(), rowCount, 1, states);
       return;
     }
@@ -106,7 +130,7 @@ final class SlotRows {
 
   /** Like {@link #addRowCounts}, but adds any positive number for a code that has rows. */
   void markCodes(long[] states) {
-    if (codes == null || codeCount > MAX_MASKED_PASSES * Integer.SIZE) {
+    if (codes == null || codeCount > MAX_MARKED_CODES) {
       addRowCounts(states);
       return;
     }

@@ -52,7 +52,7 @@ class NarrowScanTest extends ScanFixture {
             createAggregate("min", NUMBER),
             createAggregate("max", NUMBER),
             addFilter(createAggregate("avg", MEASURE), createCall(">", KEY, 0)));
-    for (int keyCount : new int[] {1, 3, 16, 32, 33, 250, 600}) {
+    for (int keyCount : new int[] {1, 3, 8, 20, 21, 250, 600}) {
       clearSegments();
       addSegment(IntStream.range(0, CHUNK_COUNT).mapToObj(_ -> generateChunk(keyCount)).toList());
       for (int minuteCount : new int[] {60, 20, 1}) {
@@ -64,18 +64,18 @@ class NarrowScanTest extends ScanFixture {
     }
   }
 
-  /** Every row of the frequent key has the greatest offset that its lane or field can hold. */
+  /** All rows of most lanes have one key, and about the greatest offset that a field can hold. */
   @Test
   void sumsDoNotOverflowAtLaneBoundaries() throws IOException {
     for (int keyCount : new int[] {1, 2, 40}) {
       List<Batch> batches = new ArrayList<>();
-      for (int bitCount : new int[] {16, 17, 18, 22, 23, 31, 32}) {
+      for (int bitCount : new int[] {16, 17, 18, 22, 23, 31, 32, 34, 35, 42, 43}) {
         long max = (1L << bitCount) - (bitCount == 31 ? 2 : 1);
         batches.add(
             buildChunk(
                 List.of(
                     row -> row < 3000 ? row : max - row % 2,
-                    row -> (long) (row < keyCount ? row : 0),
+                    row -> (long) (row % 16 < 15 ? row % 2 : row / 16) % keyCount,
                     row -> (row < 3000 ? row : max - row % 2) / 10.0)));
       }
       addSegment(batches);
@@ -83,7 +83,10 @@ class NarrowScanTest extends ScanFixture {
           Expression.TRUE,
           new ScanOutput.Groups(
               List.of(KEY),
-              List.of(createAggregate("sum", NUMBER), createAggregate("sum", MEASURE))));
+              List.of(
+                  createAggregate("sum", NUMBER),
+                  createAggregate("sum", createCall("-", NUMBER, KEY)),
+                  createAggregate("sum", MEASURE))));
     }
   }
 

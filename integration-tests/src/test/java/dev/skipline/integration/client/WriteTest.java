@@ -223,6 +223,11 @@ class WriteTest {
     executeSql(other, "ALTER TABLE contested ADD theirs int");
     assertFails(admin, "40001", "COMMIT");
     assertThat(queryRows(admin, "SELECT id, theirs IS NULL FROM contested")).containsExactly("2|t");
+
+    executeSql(admin, "BEGIN; DROP TABLE contested");
+    executeSql(other, "DROP TABLE contested; CREATE TABLE contested (id int)");
+    queryRows(other, "TABLE contested");
+    assertFails(admin, "40001", "CREATE TABLE contested (id int)");
   }
 
   @Test
@@ -363,6 +368,39 @@ class WriteTest {
     executeSql(other, "INSERT INTO moved VALUES (1)");
     executeSql(admin, copies.getFirst() + "; TRUNCATE moved; COMMIT");
     assertThat(queryRows(admin, "SELECT count(*) FROM moved_archive")).containsExactly("7");
+  }
+
+  @Test
+  void concurrentMovesNeverDoubleRows() throws SQLException {
+    executeSql(admin, "CREATE TABLE queued (id int); CREATE TABLE dequeued (id int)");
+    String copy = "INSERT INTO dequeued TABLE queued;";
+    String truncate = "TRUNCATE queued;";
+    for (List<String> parts : List.of(List.of(copy, truncate), List.of(copy + truncate, ""))) {
+      executeSql(other, "INSERT INTO queued VALUES (1)");
+      executeSql(admin, "BEGIN;" + parts.getFirst());
+      executeSql(other, copy + truncate);
+      assertFails(admin, "40001", parts.getLast() + "COMMIT");
+      executeSql(admin, "ROLLBACK");
+    }
+    // The transaction's own changes of the table are no conflict.
+    String insert = "INSERT INTO queued VALUES (2);";
+    executeSql(other, insert);
+    executeSql(
+        admin,
+        "BEGIN; SAVEPOINT s;"
+            + insert
+            + copy
+            + "ROLLBACK TO s;"
+            + insert
+            + copy
+            + insert
+            + truncate
+            + insert
+            + copy
+            + truncate
+            + "COMMIT");
+    assertThat(queryRows(admin, "TABLE dequeued"))
+        .containsExactlyInAnyOrder("1", "1", "2", "2", "2");
   }
 
   @Test
