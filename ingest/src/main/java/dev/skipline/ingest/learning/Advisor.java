@@ -50,12 +50,12 @@ final class Advisor {
   private static final double RESERVED_DISK_SHARE = 0.1;
 
   /** A search that finds nothing is followed by a pause of this many times its duration. */
-  private static final int IDLE_SEARCH_FACTOR = 50;
+  private static final int IDLE_SEARCH_FACTOR = 100;
 
   /** The pause is at most this many times the threshold, and at most the following. */
-  private static final int MAX_PAUSE_THRESHOLDS = 10;
+  private static final int MAX_PAUSE_THRESHOLDS = 30;
 
-  private static final Duration MAX_SEARCH_PAUSE = Duration.ofSeconds(10);
+  private static final Duration MAX_SEARCH_PAUSE = Duration.ofSeconds(30);
   private static final Duration REJECTION_PERIOD = Duration.ofHours(1);
 
   private final CatalogClient catalog;

@@ -25,9 +25,6 @@ final class KeyGeneralizer {
   /** A key with at most this many values is stored, even if a derived one has fewer. */
   private static final int MAX_SMALL_KEY_COUNT = 64;
 
-  /** An analyst repeats a predicate's literal for some queries, and then nobody does. */
-  private static final int MIN_PREDICATE_QUERY_COUNT = 16;
-
   private final List<TemplateUsage> usages;
 
   /** By derived key, the alternatives to its columns, the most general first. */
@@ -66,7 +63,8 @@ final class KeyGeneralizer {
     if (prefix != null) {
       keys.add(prefix);
     }
-    if (queryCount > (key.type().equals(DataType.BOOLEAN) ? MIN_PREDICATE_QUERY_COUNT : 1)) {
+    if (queryCount
+        > (key.type().equals(DataType.BOOLEAN) ? LearningCosts.MAX_SESSION_QUERY_COUNT : 1)) {
       keys.add(key);
     }
     return keys;
@@ -124,7 +122,7 @@ final class KeyGeneralizer {
     boolean isOneSession =
         bestCount > MAX_SMALL_KEY_COUNT
             && queryCountsByColumns.getOrDefault(Expressions.collectColumns(key), 0.0)
-                <= MIN_PREDICATE_QUERY_COUNT;
+                <= LearningCosts.MAX_SESSION_QUERY_COUNT;
     best = allowsColumns && !isOneSession ? best : List.of(key);
     for (Expression alternative : alternatives.getOrDefault(key, List.of())) {
       if (bestCount > MAX_SMALL_KEY_COUNT && sample.hasValues(alternative)) {

@@ -18,7 +18,10 @@ import java.util.function.ToDoubleFunction;
  */
 final class LearningCosts {
   /** A projection is built once it would have saved this share of the cost of building it. */
-  static final double MIN_REPAID_SHARE = 0.5;
+  static final double MIN_REPAID_SHARE = 1;
+
+  /** An analyst refines one question up to this many times, and then nobody repeats it. */
+  static final int MAX_SESSION_QUERY_COUNT = 16;
 
   static final double INDEX_BUILD_NANOS = 400;
 
@@ -32,9 +35,9 @@ final class LearningCosts {
 
   // Reading a rollup: relative to a base row of the same query, and then in addition.
   private static final double GROUP_READ_FACTOR = 3;
-  private static final double ENTRY_READ_FACTOR = 0.4;
+  private static final double ENTRY_READ_FACTOR = 1;
   private static final double GROUP_READ_NANOS = 4;
-  private static final double COLLECTION_READ_NANOS = 50;
+  private static final double COLLECTION_READ_NANOS = 100;
   private static final double SKETCH_READ_NANOS = 1000;
 
   private static final double KEY_BYTES = 0.5;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RollupSelector {
   /** The most rows per base row of any rollup, and of one that grows by another template's keys. */
-  private static final double MAX_GROUP_SHARE = 1.0 / 8;
+  private static final double MAX_GROUP_SHARE = 1.0 / 32;
 
   private static final double TINY_GROUP_SHARE = 1.0 / 256;
 
@@ -274,6 +274,7 @@ final class RollupSelector {
     double[] savedNanos = new double[AgeClasses.COUNT];
     double baseNanos = 0;
     double rowCount = 0;
+    double queryCount = 0;
     for (Demand demand : selectRecurring(demands.stream().filter(design::canServe).toList())) {
       double readShare = design.estimateReadShare(demand);
       if (demand.sumSaving(AgeClasses.COUNT, design.template.bucketMicros(), readShare) > 0) {
@@ -284,9 +285,14 @@ final class RollupSelector {
                     + demand.computeSaving(ageClass, design.template.bucketMicros(), readShare));
         baseNanos += demand.usage.sumNanos();
         rowCount += demand.usage.rowCount();
+        queryCount += demand.usage.queryCount();
       }
     }
-    return rowCount == 0 || design.groupShare > MAX_GROUP_SHARE
+    boolean isCostly =
+        design.groupShare > TINY_GROUP_SHARE || LearningCosts.collectsValues(design.template);
+    return rowCount == 0
+            || design.groupShare > MAX_GROUP_SHARE
+            || (isCostly && queryCount <= LearningCosts.MAX_SESSION_QUERY_COUNT)
         ? null
         : appraiser.appraiseTemplate(
             design.template,

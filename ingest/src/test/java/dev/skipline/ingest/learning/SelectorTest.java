@@ -196,6 +196,14 @@ class SelectorTest {
   }
 
   @Test
+  void largeRollupNeedsMoreThanOneSession() {
+    addQueries(14, AgeClasses.COUNT, TOWER, getSmallColumn(0));
+    assertThat(selectKeys()).isEmpty();
+    addQueries(14, AgeClasses.COUNT, TOWER, getSmallColumn(0));
+    assertThat(selectKeys()).hasSize(1);
+  }
+
+  @Test
   void indexNeedsRareKeys() {
     double[] nanos = new double[AgeClasses.COUNT];
     nanos[0] = 1e12;
