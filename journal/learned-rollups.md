@@ -113,3 +113,54 @@ The short p99 is that of the slowest short class. Twenty large joins, windows an
 Commit de8fe03 on 30 storage machines of 2 cores, each with 6.2 GB of data, 1.3 GB of page cache and a disk capped at 2,000 reads/s
 and 125 MiB/s. The table has 312M rows × 250 columns and three replicas. In single runs of 35 s, the reference mix met its limits at 200
 queries/s; **1.4%** failed at 400 and **5%** at 600. Stalls of up to 20 s, whose cause is unknown, also failed **8%** of one run at 100.
+
+## The second attempt
+
+The sections above describe the removed version. [rollup-selection.md](rollup-selection.md#narrow-rollups-by-measured-cpu-time) has the new advisor.
+
+| Choice | Alternative, and why not |
+|---|---|
+| `StateEditor` discards learned parts wherever a row revision grows, drops what a column change breaks, and keeps learned parts out of removals | The first version had a call in each editor. TRUNCATE, range overwrites and column changes were written at the same time as this, and needed no line for learning. |
+| The fallback is a second reader on the table without its learned projections | Flags in the planner and each reader, as before. |
+| A projection that has failed a query is left out for 5 s on that broker | Every query would wait for the same unreadable file first. |
+| Rows from a covering learned index are held back up to 4 MiB, and a larger result is read again without it | The first version streamed the rest, so a failure after 4 MiB reached the client. |
+| The log is in the leader's memory only | A checkpoint put literals of queries into files outside the catalog. A new leader keeps the projections and counts from zero. |
+| Builds are ordinary low-priority rewrites | The paced pool at normal priority was 250 lines. Without it, builds advance slowly on saturated nodes; that was not measured again. |
+| An index has no included columns | They made up most of the old index code and two thirds of its bytes. Watch lists gain nothing without them. |
+
+### On the rehearsal
+
+160M rows × 40 columns, four storage nodes of 4 cores, three replicas, data in memory, caches on, the tuning templates, a load every minute, on an otherwise idle
+machine. Each build had **one** run with learning off and then one with it on, on the same directory and query seed. Learning began after a warm-up of 30 s:
+
+```sh
+bin/rehearsal run DIRECTORY --rate RATE --duration SECONDS --warmup 30 --verify 4 --query-seed 7 --load-interval 60
+```
+
+| CPU seconds | 1dd38a5, 80 queries/s, first 5 minutes: off | On | c08ac70, 150 queries/s, 6 minutes: off | On |
+|---|---|---|---|---|
+| Storage CPU of queries without `aggregate_of_aggregates`, by minute | 167, 140, 102, 170, 131 | 113, 97, 54, 79, 65 | 203, 189, 212, 143, 143, 168 | 168, 112, 129, 97, 98, 124 |
+| That template, which no rollup serves | 1,542 | 1,281 | 374 | 358 |
+| Storage processes, builds included | 3,316 | 2,796 | 1,667 | **1,742** |
+| Broker; catalog | 186; 46 | 170; 81 | 290; 49 | 318; 99 |
+| Short p99 of the whole run, ms | 201 | 224 | 124 | 125 |
+
+No query failed. c08ac70 also has the faster scans and groupings of the same release.
+
+- **The goal of halving the blend's CPU is missed.** On the slower engine, learning halved the other queries from the third minute on. Half of the processes' gain there
+  is in a template that it cannot serve, and is probably noise.
+- **On the faster engine it cost 8% more than it saved in six minutes.** Queries saved 330 s, and building and upkeep took about 420. The 39 rollups had 1.6 GB, and eight
+  had served fewer than five queries. Drill-down sessions repeat a template for a minute, which looked like recurrence. Their distinct counts were also three times
+  slower with learning on, probably from rollups with many small sets.
+- The limits were then tightened: the whole build must be repaid instead of half, a rollup has at most one row in 32 instead of 8, a large one or a set needs over 16
+  queries, and reading a set's value is priced as a base row. **That was not measured on the rehearsal.**
+- What remains is drill-down (about a third), `aggregate_of_aggregates` (a third), watch lists and one-off reports. Narrow rollups cannot halve that.
+
+### Other checks
+
+- **Lookups**, on nine storage nodes with 2.4M rows and a learned index on `imei`: 400 lookups of stored columns each contacted one node and took 0.4 storage and 0.7 broker CPU
+  ms. 400 absent keys took 0.5 ms; they were outside the stored range, so no node was asked.
+- **Ad hoc traffic**, on 40M rows and 4 shared cores at 40 queries/s, three alternating pairs of 60 s: nothing was learned, and all nodes took 18.2, 14.0 and 10.7 CPU ms a query
+  against 16.7, 12.8 and 9.8. Nearly all of the difference was the advisor, at 0.04 to 0.09 cores, which does not grow with the rate. Its idle pauses were then made two to three times as long.
+- **Faults:** `lose_learned_files`, `corrupt_storage`, `kill_leader` and `roll_back_across_restore` checked 2,639 queries with no violation. 186 read a learned projection, and none of the
+  910 during the loss of learned files failed.

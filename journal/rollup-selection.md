@@ -82,3 +82,21 @@ They were to be deleted if rollups measured as well. No run compared them direct
 pattern, and never cover a saved report with its own threshold on a measure before its 16th miss, or a grouping by a nearly unique key. The
 caches serve those from their second run. At the end of the cold start on the slice, 1,944 of 18,922 queries had hit the shared
 cache, and 1,116 of those had read no learned projection.
+
+## Narrow rollups by measured CPU time
+
+This replaced the selector above. [learned-rollups.md](learned-rollups.md#on-the-rehearsal) has its results.
+
+| Choice | Alternative, and why not |
+|---|---|
+| A read's measured storage CPU time is divided among the parts that it scanned | Counting rows priced a join or a distinct count like a plain sum. A statement's total cannot tell cached days from rescanned edges. |
+| A query counts only if another query has needed each of its keys and aggregates | Otherwise the union of many one-off queries looks worthwhile. This is a leave-one-out estimate. |
+| A rollup takes in another template only while it has at most one row per 256, and that template pays for what it adds | Wide merging made builds of 400 to 1,700 ns a row. |
+| A derived key becomes its columns if they have few values, else a prefix, else itself if it recurs | Bins at a shared step are not ported yet. |
+| The saving that operators see compares each read with the time per row that its templates took before | A trial without the rollup would cost what the rollup saves. |
+
+The constants of `LearningCosts` are judgments from the first attempt's figures, not fitted. Wrong guesses that the rehearsal showed:
+
+- **Many distinct values do not make an index useful.** `handset_model` has thousands, but most rows have a frequent one. The test is now the frequency of the median row's value.
+- **One session's threshold on a measure** made the measure a key, in a rollup of 12.5M rows that no query read. A column with many values now needs over 16 such queries.
+- **Merging keys into a rollup with a set** divided the set among more groups for one-off queries. Such a rollup now takes only keys that add no rows.
