@@ -88,7 +88,7 @@ class SelectorTest {
           expression.equals(PHONE)
               ? Integer.MAX_VALUE
               : expression.equals(TOWER)
-                  ? 20_000
+                  ? 8000
                   : expression.type().equals(DataType.BOOLEAN) ? 2 : 10;
       sample.addValues(
           expression,
