@@ -88,7 +88,7 @@ class SelectorTest {
           expression.equals(PHONE)
               ? Integer.MAX_VALUE
               : expression.equals(TOWER)
-                  ? 20_000
+                  ? 8000
                   : expression.type().equals(DataType.BOOLEAN) ? 2 : 10;
       sample.addValues(
           expression,
@@ -193,6 +193,14 @@ class SelectorTest {
         AgeClasses.COUNT,
         FACTORY.createCall(">", TOWER, new Expression.Constant(9L, DataType.INTEGER)));
     assertThat(selectKeys()).containsExactly(Set.of(TOWER));
+  }
+
+  @Test
+  void largeRollupNeedsMoreThanOneSession() {
+    addQueries(14, AgeClasses.COUNT, TOWER, getSmallColumn(0));
+    assertThat(selectKeys()).isEmpty();
+    addQueries(14, AgeClasses.COUNT, TOWER, getSmallColumn(0));
+    assertThat(selectKeys()).hasSize(1);
   }
 
   @Test
