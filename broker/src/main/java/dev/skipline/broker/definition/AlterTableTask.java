@@ -15,12 +15,12 @@ record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTa
     if (statement.ifExists() && context.processor().findRelation(statement.table()) == null) {
       return PendingDefinition.NONE;
     }
-    return createActionTask()
+    return createActionTask(statement.action())
         .resolveChange(context.processor().getTable(statement.table()), context);
   }
 
-  private TableActionTask createActionTask() {
-    return switch (statement.action()) {
+  static TableActionTask createActionTask(SqlStatement.TableAction action) {
+    return switch (action) {
       case SqlStatement.AddColumn add -> new AddColumnTask(add);
       case SqlStatement.AlterLearnedProjection alter -> new AlterLearnedProjectionTask(alter);
       case SqlStatement.AlterColumnType alter -> new AlterColumnTypeTask(alter);
@@ -28,6 +28,7 @@ record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTa
       case SqlStatement.DropColumn drop -> new DropColumnTask(drop);
       case SqlStatement.DropLoad drop -> new DropLoadTask(drop);
       case SqlStatement.SetOptions set -> new SetOptionsTask(set);
+      case SqlStatement.TableActions(var actions) -> new TableActionsTask(actions);
     };
   }
 }
