@@ -164,3 +164,8 @@ No query failed. c08ac70 also has the faster scans and groupings of the same rel
   against 16.7, 12.8 and 9.8. Nearly all of the difference was the advisor, at 0.04 to 0.09 cores, which does not grow with the rate. Its idle pauses were then made two to three times as long.
 - **Faults:** `lose_learned_files`, `corrupt_storage`, `kill_leader` and `roll_back_across_restore` checked 2,639 queries with no violation. 186 read a learned projection, and none of the
   910 during the loss of learned files failed.
+
+### The default
+
+Learning was to be on by default once it halved the blend's CPU, builds included, and cost nothing on traffic that never repeats. Neither was shown, and the tighter
+limits are unmeasured, so it is off. Leaving it on would have followed the goal of no tuning, but the only run on the present engine shows a net cost.

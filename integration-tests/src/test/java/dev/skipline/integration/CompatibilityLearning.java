@@ -23,6 +23,7 @@ final class CompatibilityLearning {
     cluster.copyCsv(
         table, StorageFaults.generateCsv(ROW_COUNT, row -> "2027-01-05," + row % 20 + "," + row));
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_budget_percent = 1000");
+    cluster.executeSql("ALTER SYSTEM SET skipline.learning = on");
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1ms'");
     try (Connection connection = connectWithoutCache(cluster)) {
       StorageFaults.waitUntil(

@@ -84,6 +84,7 @@ class LearningTest {
     connection = cluster.connect();
     setOption("learning", "on");
     setOption("learning_budget_percent", "400");
+    setOption("learning", "on");
     setOption("learning_threshold", "1ms");
     setOption("learning_half_life", "1h");
     executeSql(connection, "DROP TABLE IF EXISTS events");

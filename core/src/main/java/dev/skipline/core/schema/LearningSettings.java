@@ -14,7 +14,12 @@ public record LearningSettings(
   /** Below this feature level, nothing is recorded or learned. */
   public static final int FEATURE_LEVEL = 5;
 
-  public static final LearningSettings DEFAULT = new LearningSettings(true, 45, 1000, 3_600_000);
+  /**
+   * Learning saves about a third of the CPU time of recurring long queries, but is off because its
+   * builds cost more than that in the first six minutes of mixed traffic. Turn it on where the same
+   * long templates or lookups recur for hours. See journal/learned-rollups.md.
+   */
+  public static final LearningSettings DEFAULT = new LearningSettings(false, 45, 1000, 3_600_000);
 
   /** Names a component. */
   public enum Field {
