@@ -82,7 +82,6 @@ class LearningTest {
   @BeforeEach
   void loadEvents() throws Exception {
     connection = cluster.connect();
-    setOption("learning", "on");
     setOption("learning_budget_percent", "400");
     setOption("learning", "on");
     setOption("learning_threshold", "1ms");
