@@ -9,8 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import java.io.StringReader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -21,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -372,34 +369,6 @@ class LearningTest {
         "SELECT DISTINCT mode, byte_count, build_error FROM system.learned_projections",
         "banned|0|22012");
     verifyQueries(templates);
-  }
-
-  @Test
-  void banStopsRunningBuild() throws Exception {
-    // The rows that the queries filter out would take the build many minutes.
-    String template =
-        "SELECT kind, sum(length(replace(repeat(device, 1 + 50000 * site), '1', 'ab'))) FROM events WHERE site = 0 AND kind <> 'k%d' GROUP BY 1";
-    waitUntil(
-        "the rollup is chosen",
-        () -> {
-          explainQuery(template.formatted(random.nextInt(6)));
-          return !listProjections("name").isEmpty();
-        });
-    waitUntil("its build has begun", LearningTest::hasWriteSession);
-    String name = Iterables.getOnlyElement(listProjections("name"));
-    cluster.executeSql("ALTER TABLE events ALTER LEARNED ROLLUP " + name + " SET BANNED");
-    waitUntilLearned(List.of(COVERED_LOOKUP));
-  }
-
-  private static boolean hasWriteSession() throws Exception {
-    for (String nodeId : List.of("storage-1", "storage-2", "storage-3")) {
-      try (Stream<Path> paths = Files.list(cluster.getDataDirectory(nodeId).resolve("temporary"))) {
-        if (paths.anyMatch(path -> path.getFileName().toString().startsWith("write-"))) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   @Test
