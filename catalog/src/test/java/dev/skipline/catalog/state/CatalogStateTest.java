@@ -143,6 +143,7 @@ class CatalogStateTest {
 
   @Test
   void learnedRollupMayLagButNeverOutlivesItsRows() {
+    catalog.changeSchema(new SchemaChange.SetLearning(LearningSettings.Field.ENABLED, 1));
     long first = commitLoad("a", BASE);
     Commit concurrentLoad = prepareLoad("b", "content", BASE);
     long tableId = catalog.getTable().schema().id();
