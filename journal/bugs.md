@@ -176,6 +176,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N232, N237 | fixed with K5 | StringTypeDifferentialTest (seen failing) | pass | |
 | N233 | fixed | StringTypeDifferentialTest, SessionSemanticsTest (seen failing) | pass | |
 | N280 | fixed | LoadRerunTest (seen failing) | none | |
+| N290 | open: the advisor does not measure an aggregate's expression. A model tester found it, and made a ban stop the build. | none for the estimate; LearningTest for the ban | none | |
 | N281 | [fixed](bugs/N281-key-spellings-and-quoted-keywords.md) | GroupKeyDifferentialTest, SqlFeatureDifferentialTest (seen failing) | pass | |
 | N282 | fixed | FailureDetectorTest (seen failing) | none | |
 | K1 | fixed | MemberChangeSimulationTest, RemovedMemberTest (both seen failing), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |

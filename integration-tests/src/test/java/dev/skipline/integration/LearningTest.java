@@ -377,12 +377,12 @@ class LearningTest {
   @Test
   void banStopsRunningBuild() throws Exception {
     // The rows that the queries filter out would take the build many minutes.
-    String template =
-        "SELECT kind, sum(length(replace(repeat(device, 1 + 50000 * site), '1', 'ab'))) FROM events WHERE site = 0 AND kind <> 'k%d' GROUP BY 1";
     waitUntil(
         "the rollup is chosen",
         () -> {
-          explainQuery(template.formatted(random.nextInt(6)));
+          explainQuery(
+              "SELECT kind, sum(length(replace(repeat(device, 1 + 50000 * site), '1', 'ab'))) FROM events WHERE site = 0 AND kind <> 'k%d' GROUP BY 1"
+                  .formatted(random.nextInt(6)));
           return !listProjections("name").isEmpty();
         });
     waitUntil("its build has begun", LearningTest::hasWriteSession);
