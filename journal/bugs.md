@@ -176,9 +176,9 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N232, N237 | fixed with K5 | StringTypeDifferentialTest (seen failing) | pass | |
 | N233 | fixed | StringTypeDifferentialTest, SessionSemanticsTest (seen failing) | pass | |
 | N280 | fixed | LoadRerunTest (seen failing) | none | |
-| N290 | open: the advisor does not measure an aggregate's expression. A model tester found it, and made a ban stop the build. | none; the ban was checked by hand | none | |
 | N281 | [fixed](bugs/N281-key-spellings-and-quoted-keywords.md) | GroupKeyDifferentialTest, SqlFeatureDifferentialTest (seen failing) | pass | |
 | N282 | fixed | FailureDetectorTest (seen failing) | none | |
+| N290 | open: the advisor does not measure an aggregate's expression. A model tester found it, and made a ban stop the build. | none; the ban was checked by hand | none | |
 | K1 | fixed | MemberChangeSimulationTest, RemovedMemberTest (both seen failing), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
 | K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |
