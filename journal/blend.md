@@ -16,7 +16,7 @@ hundred were known to take about half of the CPU, and the report could not show 
 
 ## Baseline: b457c9a on the rehearsal
 
-docs/performance.md has the conditions and totals. Loading 600 hourly loads and compacting them took under 4 minutes. Per class, three runs at 100 queries/s:
+The last section has the conditions and totals. Loading 600 hourly loads and compacting them took under 4 minutes. Per class, three runs at 100 queries/s:
 
 | Class | Queries | Errors | p99 ms | Storage CPU ms |
 |---|---|---|---|---|
@@ -105,3 +105,28 @@ Java Flight Recorder ran in both builds' brokers. Thread CPU comes from `/proc/P
   itself cost 15.9 ms instead of 8.9, so the two tables cannot be compared, and the separate directories are not proven to be the cause. A regression
   in a rare query that only the longer run sends, or in fully compiled code, could be missed. The test for that is the first command on one shared directory.
 - A local cluster's broker runs G1, while `server --role broker` selects ZGC. The rehearsal's tail latencies therefore include pauses that a deployed broker may not have.
+
+## After learning, radix aggregation, encoded text and narrow scans
+
+docs/performance.md has b457c9a against 5778508 on the held-back templates. Each change's own gain is in learned-rollups.md, radix-aggregation.md, encoded-text.md,
+narrow-scans.md and fixed-costs.md. The baseline above, on the tuning templates, was:
+
+| b457c9a | 100 queries/s | 300 queries/s |
+|---|---|---|
+| Storage CPU ms per answered query, loads included | 137, 122, 146 | 53, 52, 54 |
+| Broker CPU ms per answered query | 10.1, 8.3, 9.6 | 7.1, 6.1, 9.6 |
+| Failed queries | 0.61%, 0.26%, 0.07% | 5.8%, 3.6%, 4.2% |
+| Short queries' p99, ms | 813, 376, 263 | failed, 5,209, failed |
+| CPU share of the costliest 1% | 71%, 70%, 71% | 67%, 70%, 47% |
+
+That was an AMD EPYC virtual machine with data seed 4101, query seed 7, runs of 60 s and a 15 s timeout. All 60 sampled answers were right.
+
+- **The held-back half costs the release half as much as the tuning half,** 63 against 122 to 146 ms, with another data seed. The largest gain, six times on
+  `aggregate_of_aggregates`, is on a tuning template, so the tuning half overstates the progress.
+- **The queries' own CPU halved, and the processes' did not.** Work outside the queries was 8 to 11 ms a query on the release and 11 to 31 now. Builds of learned
+  data are the likely cause; the run was not profiled.
+- **600 queries/s fail about as often as before,** although the storage processes used 19 to 25 ms a query instead of 26 to 28, and so 11 to 14 of their 16 cores.
+  Nearly all failures were refusals for overload. The costliest 1% of the queries now take 65% of the CPU. Admission and those queries come next.
+- The comparison should have had a third side with learning off, which became the default after it began.
+
+Broker CPU was within 18% of the release's in every pair of runs, on either side, so the rise of a third in the first comparison above has not recurred.

@@ -133,3 +133,9 @@ the time as text with `LIKE`, `now() - t`, `t + interval '1 month'`, a key as te
 `tower_id = x OR imei = y` read 2,218,275 rows. Membership filters could rule out no page for the first
 operand, and page synopses none for the second. Each operand is now pruned by both, and the query
 reads 85,331 rows: the sum of its operands. The prefetcher still plans with the wider set of pages.
+
+## Figures that docs/performance.md had for de8fe03
+
+8 cores, 40M call records, caches off, geometric means against the cheaper peer: joins, windows and subqueries 2.7; held-back templates of five mixes 2.2;
+ClickBench's shapes 0.74 at scale factor 3; SSB 0.45 at 7; TPC-H 0.72 at 3. The figures of 5778508 are at scale factor 1, with two warm-up passes, so the difference is not all gain.
+Its worst shapes are ClickBench q39 (0.17), q17 (0.36), q05 (0.40), q08 (0.49), q31 (0.50) and q09 (0.52).
