@@ -46,10 +46,15 @@ PostgreSQL's parser and planner rewrite an expression before step 2 ([N281](bugs
 Comparisons, `IN` and `NOT` no longer add to an origin's retained part. What only the planner rewrites is in the folded part, so
 `NOT x = 1` and `x <> 1` can be two keys, while `x IN (1)` and `x = 1` are one.
 
+## Collations
+
+The parser dropped `COLLATE`, so `t` and `t COLLATE "C"` were one key, and `ORDER BY t COLLATE "C"` sorted by an output named `t` instead of the input column.
+It now yields `Node.Collate`. An origin is a set, which cannot tell `upper(t COLLATE "C")` from `upper(t) COLLATE "C"`, so a collation is a call of its own
+among the markers. The default collation of a type is in the folded part, since PostgreSQL's planner removes it.
+
 ## Differences from PostgreSQL 15 that remain
 
 - Of two keys that fold alike, an expression reads the one that it is written like. So it does for `t::varchar` beside `t`.
-- `COLLATE` is dropped by the parser, so it does not distinguish two expressions.
 - A subquery key inside a larger expression is NULL in subtotals, as before.
 - PostgreSQL assumes that keys of one value sort alike. `ORDER BY` two of them, `DISTINCT`, and a window over one can then see
   unsorted rows: `count(*) OVER (PARTITION BY v::text)` gave 1 for a partition of 6 rows. `GroupKeyDifferentialTest` avoids these forms.

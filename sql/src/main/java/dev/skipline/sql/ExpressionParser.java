@@ -143,7 +143,9 @@ final class ExpressionParser {
         if (!BYTE_ORDER_COLLATIONS.contains(collation)) {
           throw SqlErrors.createUnsupportedError("collation \"" + collation + "\"");
         }
-        yield left;
+        // Of several collations, only the outermost has an effect.
+        yield new Node.Collate(
+            left instanceof Node.Collate inner ? inner.operand() : left, collation);
       }
       case POSTFIX ->
           tokens.accept("::")

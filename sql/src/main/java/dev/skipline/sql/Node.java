@@ -76,6 +76,9 @@ public sealed interface Node {
 
   record Cast(Node operand, TypeName target) implements Node {}
 
+  /** {@code operand COLLATE collation}. All supported collations compare bytes. */
+  record Collate(Node operand, String collation) implements Node {}
+
   /** {@code left operator ANY (array)}, or ALL. */
   record Quantified(String operator, boolean all, Node left, Node array) implements Node {}
 

@@ -145,7 +145,9 @@ final class TokenStream {
 
   /** Records that the syntax tree has {@code operand} in several positions. */
   void markRepeated(Node operand) {
-    hasRepeatedParameter |= operand instanceof Node.Placeholder;
+    hasRepeatedParameter |=
+        (operand instanceof Node.Collate collate ? collate.operand() : operand)
+            instanceof Node.Placeholder;
   }
 
   /** Returns whether a parameter was used more than once since the previous call. */

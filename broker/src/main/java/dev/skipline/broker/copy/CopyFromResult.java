@@ -32,8 +32,8 @@ public final class CopyFromResult implements StatementResult.CopyIn {
       QueryProcessor processor,
       Transaction transaction) {
     this.statement = statement;
-    transaction.checkWritable();
     table = processor.getTable(copy.table());
+    transaction.checkLoadable(table);
     InsertExecutor.authorizeLoad(table, statement);
     if (OverwriteOptions.isOverwrite(copy.options())) {
       statement.getContext().addAuthorization(statement.authorizeChange(User.Privilege.ADMIN));

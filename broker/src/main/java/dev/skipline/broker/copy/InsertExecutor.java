@@ -1,5 +1,7 @@
 package dev.skipline.broker.copy;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skipline.broker.definition.DefinitionExecutor;
 import dev.skipline.broker.definition.TableDefinitions;
 import dev.skipline.broker.query.QueryProcessor;
@@ -61,9 +63,9 @@ public record InsertExecutor(
 
   /** Returns the command tag. */
   public String insertRows(SqlStatement.Insert insert, List<Constant> parameters) {
-    transaction.checkWritable();
     Transaction.checkUpgraded(statement.getDatabase(), "INSERT");
     TableSchema table = processor.getTable(insert.table());
+    transaction.checkLoadable(table);
     Function<BindContext, BoundQuery> binder = createBinder(insert, processor);
     authorizeLoad(table, statement);
     if (insert.readsRelations()) {
@@ -109,10 +111,14 @@ public record InsertExecutor(
     Transaction.checkUpgraded(database, CREATE_TAG);
     Function<BindContext, BoundQuery> binder = pass -> pass.bindQuery(create.query());
     List<Column> columns =
-        ResultColumns.listColumns(
-            processor.checkQuery(binder, parameters),
-            processor.getDeclaredNumerics(),
-            create.columnNames());
+        processor.checkQuery(
+            pass ->
+                ResultColumns.listColumns(
+                    binder.apply(pass),
+                    processor.getDeclaredNumerics(),
+                    pass.getFractionDigits(),
+                    create.columnNames()),
+            parameters);
     TableSchema table =
         stageTable(
             create,
@@ -153,7 +159,11 @@ public record InsertExecutor(
       SqlStatement.CreateTableAs create, List<Column> columns, IntFunction<DataType> getType) {
     List<SqlStatement.ColumnDefinition> definitions = new ArrayList<>();
     for (Column column : columns) {
-      TypeName type = new TypeName("", getType.apply(definitions.size()));
+      TypeName type =
+          new TypeName(
+              "",
+              getType.apply(definitions.size()),
+              requireNonNullElse(column.fractionDigits(), TypeName.ALL_FRACTION_DIGITS));
       definitions.add(new SqlStatement.ColumnDefinition(column.name(), type, false));
     }
     DefinitionExecutor executor = new DefinitionExecutor(statement, processor);

@@ -7,6 +7,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.WideDecimals;
 import dev.skipline.planner.binder.BoundQuery;
 import dev.skipline.planner.binder.DeclaredNumerics;
+import dev.skipline.planner.binder.FractionDigits;
 import dev.skipline.planner.binder.NumericScales;
 import dev.skipline.sql.SqlErrors;
 import java.util.ArrayList;
@@ -21,7 +22,11 @@ final class ResultColumns {
    *
    * @param names replace those of the leading outputs
    */
-  static List<Column> listColumns(BoundQuery query, DeclaredNumerics numerics, List<String> names) {
+  static List<Column> listColumns(
+      BoundQuery query,
+      DeclaredNumerics numerics,
+      FractionDigits fractionDigits,
+      List<String> names) {
     List<Column> outputs = numerics.listColumns(query);
     if (names.size() > outputs.size()) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
@@ -37,7 +42,8 @@ final class ResultColumns {
           output.type().equals(DataType.NUMERIC)
               ? chooseNumericType(scales.computeScale(query.plan().outputs().get(columns.size())))
               : output.type();
-      columns.add(new Column(columns.size() + 1, name, type));
+      Integer digitCount = fractionDigits.findDigits(query.plan().outputs().get(columns.size()));
+      columns.add(new Column(columns.size() + 1, name, type, digitCount, null));
     }
     return columns;
   }

@@ -31,18 +31,23 @@ public final class DefinitionExecutor {
   /** Checks the statement, collects its changes and returns its command tag. */
   public String resolveDefinition(SqlStatement.Definition definition) {
     DefinitionTask task = createTask(definition);
+    DefinitionContext context = new DefinitionContext(processor, statement.getDatabase());
     authorization =
         statement.authorizeChange(
-            changesOnlyTemporaryTables(definition)
+            changesOnlyTemporaryTables(definition, context)
                 ? User.Privilege.READ
                 : task.getRequiredPrivilege(statement.getUser().name()));
-    pending = task.resolveChange(new DefinitionContext(processor, statement.getDatabase()));
+    pending = task.resolveChange(context);
     return task.getCommandTag();
   }
 
-  private boolean changesOnlyTemporaryTables(SqlStatement.Definition definition) {
+  private boolean changesOnlyTemporaryTables(
+      SqlStatement.Definition definition, DefinitionContext context) {
     return switch (definition) {
-      case SqlStatement.CreateTable create -> create.name().isTemporary();
+      case SqlStatement.CreateTable create ->
+          new RelationCreator(context)
+              .chooseSchema(create.name())
+              .equals(RelationName.TEMPORARY_SCHEMA);
       case SqlStatement.CreateIndex create -> isTemporary(create.table(), false);
       case SqlStatement.AlterRelation alter -> isTemporary(alter.name(), false);
       case SqlStatement.AlterTable alter -> isTemporary(alter.table(), false);

@@ -45,18 +45,18 @@ record RelationCreator(DefinitionContext context) {
 
   /** Throws unless a new relation may have {@code name}; returns the name in its schema. */
   RelationName resolveNewName(RelationName name) {
-    if (name.isTemporary()) {
+    String schemaName = chooseSchema(name);
+    RelationName resolved = new RelationName(schemaName, name.name());
+    if (resolved.isTemporary()) {
       Transaction.checkUpgraded(context.database(), "a temporary table");
-      return name;
+      return resolved;
     }
-    String schemaName = name.schema() != null ? name.schema() : chooseSchema();
     context.getNamespace().checkSchema(schemaName);
     RelationFinder.checkUserSchema(schemaName);
     if (name.name().startsWith("pg_")) {
       throw SqlException.of(
           SqlState.RESERVED_NAME, "relation name \"%s\" has the reserved prefix pg_", name.name());
     }
-    RelationName resolved = new RelationName(schemaName, name.name());
     if (!resolved.isStorable(context.getNamespace())) {
       throw SqlException.of(
           SqlState.RESERVED_NAME,
@@ -66,9 +66,15 @@ record RelationCreator(DefinitionContext context) {
     return resolved;
   }
 
-  private String chooseSchema() {
+  /** Returns the schema of a new relation with {@code name}. */
+  String chooseSchema(RelationName name) {
+    if (name.schema() != null) {
+      return name.schema();
+    }
     return context.processor().getSearchPath().schemas().stream()
-        .filter(context.getNamespace()::hasPermanentSchema)
+        .filter(schema ->
+            schema.equals(RelationName.TEMPORARY_SCHEMA)
+                || context.getNamespace().hasPermanentSchema(schema))
         .findFirst()
         .orElseThrow(() ->
             new SqlException(

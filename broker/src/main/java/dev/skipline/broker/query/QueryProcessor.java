@@ -242,8 +242,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   }
 
   /** Like {@link #describeQuery}, for a statement whose parameters have values. */
-  public BoundQuery checkQuery(
-      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+  public <T> T checkQuery(Function<BindContext, T> binder, List<Constant> parameters) {
     return binder.apply(
         new BindContext(
             this,
@@ -297,6 +296,10 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     NamedRelation relation = findRelation(name);
     if (relation instanceof NamedRelation.Stored stored) {
       return stored.table().schema();
+    }
+    if (relation instanceof NamedRelation.MaterializedView) {
+      throw SqlException.of(
+          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a materialized view, not a table", name);
     }
     if (relation instanceof NamedRelation.StoredView) {
       throw SqlException.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a view, not a table", name);

@@ -158,10 +158,23 @@ public final class Transaction {
     }
   }
 
-  public void checkWritable() {
+  /** As in PostgreSQL, a read-only transaction may add rows to a temporary {@code table}. */
+  public void checkLoadable(TableSchema table) {
+    if (table.isTemporary()) {
+      checkReadCommitted();
+    } else {
+      checkWritable();
+    }
+  }
+
+  private void checkReadCommitted() {
     if (snapshot != null || isRepeatableRead()) {
       throw SqlErrors.createUnsupportedError("a change in a REPEATABLE READ transaction");
     }
+  }
+
+  public void checkWritable() {
+    checkReadCommitted();
     if (getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION,

@@ -2,6 +2,7 @@ package dev.skipline.integration.differential;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,6 +72,73 @@ class WriteDifferentialTest extends DifferentialTestBase {
         runTransaction();
         QUERIES.forEach(query -> session.compareRows(expandTemplate(query)));
       }
+    }
+  }
+
+  @Test
+  void createdTablesKeepFractionDigits() throws Exception {
+    try (DifferentialSession opened = openSession()) {
+      opened.executeOnBoth(
+          "CREATE TABLE rounded (a timestamp(0), b timestamp(0), c timestamptz(2), d time(1), e timestamp)");
+      opened.executeOnBoth("CREATE VIEW rounded_view AS SELECT a, e::timestamp(3) FROM rounded");
+      for (String query : ExpressionGenerator.readResourceLines("fraction-digits.sql", "--")) {
+        opened.executeOnBoth("BEGIN; CREATE TABLE created AS " + query);
+        opened.compareOutcomes(
+            "SELECT format_type(atttypid, atttypmod) /* %s */ FROM pg_attribute WHERE attrelid = 'created'::regclass AND attnum > 0 ORDER BY attnum"
+                .formatted(query),
+            DifferentialSession.Mode.CACHED);
+        opened.executeOnBoth("ROLLBACK");
+      }
+      opened.executeOnBoth("CREATE TABLE created AS SELECT a FROM rounded");
+      opened.executeOnBoth("INSERT INTO created VALUES ('2027-01-01 00:00:00.6')");
+      opened.compareRows("TABLE created");
+      opened.executeOnBoth("DROP VIEW rounded_view");
+    }
+  }
+
+  @Test
+  void searchPathCanSelectTheTemporarySchema() throws Exception {
+    try (DifferentialSession opened = openSession()) {
+      opened.compareStatement("SET search_path = absent, pg_temp, public");
+      for (String definition : List.of("plain (id int)", "copied AS SELECT 1 AS id")) {
+        opened.compareStatement("CREATE TABLE " + definition);
+      }
+      opened.compareStatement("INSERT INTO pg_temp.plain TABLE pg_temp.copied");
+      opened.compareStatement("DROP TABLE public.plain");
+      opened.compareStatement("SET search_path = public, pg_temp");
+      opened.compareStatement("CREATE TABLE plain (id int)");
+      opened.compareStatement("DROP TABLE public.plain");
+    }
+  }
+
+  @Test
+  void readOnlyTransactionFillsOnlyTemporaryTables() throws Exception {
+    try (DifferentialSession opened = openSession()) {
+      opened.executeOnBoth("CREATE TABLE permanent (id int)");
+      opened.executeOnBoth("CREATE TEMP TABLE notes (id int)");
+      opened.executeOnBoth("SET default_transaction_read_only = on");
+      for (String sql :
+          List.of(
+              "INSERT INTO notes VALUES (1)",
+              "INSERT INTO permanent VALUES (1)",
+              "TRUNCATE notes",
+              "CREATE TEMP TABLE more AS TABLE notes")) {
+        opened.compareStatement(sql);
+      }
+      opened.loadCsv("notes", "2\n");
+      opened.compareOutcomes("TABLE notes", DifferentialSession.Mode.CACHED);
+      opened.executeOnBoth("SET default_transaction_read_only = off");
+    }
+  }
+
+  @Test
+  void materializedViewIsNoTable() throws Exception {
+    try (DifferentialSession opened = openSession()) {
+      opened.executeOnBoth("CREATE TABLE counted (id int)");
+      opened.executeOnBoth(
+          "CREATE MATERIALIZED VIEW counts AS SELECT id, count(*) FROM counted GROUP BY id");
+      opened.compareStatement("INSERT INTO counts VALUES (1, 1)");
+      opened.compareStatement("TRUNCATE counts");
     }
   }
 

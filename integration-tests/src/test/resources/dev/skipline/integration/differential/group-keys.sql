@@ -45,3 +45,11 @@ SELECT NOT i = 1, i <> 1, grouping(NOT i = 1, i <> 1) FROM key_left GROUP BY GRO
 SELECT (SELECT i IN (1)), (SELECT i BETWEEN 1 AND 2) FROM key_left GROUP BY i, CUBE ((SELECT i = 1), (SELECT i >= 1 AND i <= 2))
 -- Only the written form of these outputs contains the key.
 SELECT NOT i = 1, t = 'a' AND (i = 1 AND w = 1) FROM key_left GROUP BY i = 1, i = 1 AND w = 1, ROLLUP (t)
+-- A collation makes another key.
+SELECT t, t COLLATE "C", count(*) FROM (VALUES ('a')) v(t) GROUP BY GROUPING SETS ((t), (t COLLATE "C"))
+SELECT t, t COLLATE "C", t COLLATE "POSIX", t COLLATE "default", grouping(t, t COLLATE "C"), grouping(t COLLATE "default") FROM key_left GROUP BY CUBE (t, t COLLATE "C", t COLLATE "POSIX", t COLLATE "default")
+SELECT v, v COLLATE "C", c, c COLLATE "C" FROM key_left GROUP BY GROUPING SETS ((v, c), (v COLLATE "C", c COLLATE "C"))
+SELECT t COLLATE "C", count(*) FROM key_left GROUP BY ROLLUP (t) ORDER BY t COLLATE "C", 2
+SELECT (SELECT t), (SELECT t COLLATE "C") FROM key_left GROUP BY t, CUBE ((SELECT t), (SELECT t COLLATE "C"))
+-- A name with a collation is an input column, not an output.
+SELECT -ascii(t) AS t FROM key_left ORDER BY t COLLATE "C" LIMIT 1

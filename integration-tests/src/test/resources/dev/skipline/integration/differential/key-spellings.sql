@@ -18,3 +18,5 @@ log(n); log10(n); log(10, n); log(n::float8); log10(n::float8)
 lpad(t, 3); lpad(t, 3, ' '); rpad(t, 3); rpad(t, 3, ' '); trim(t); btrim(t); btrim(t, ' '); trim(LEADING FROM t); ltrim(t)
 d::timestamp; date_part('year', d); date_part('year', d::timestamp); date_part('epoch', d); extract(year FROM d); d + 1; 1 + d; date(d + interval '1 day'); (interval '1 day' + d)::date
 i::text; CAST(i AS text); t || i; t || i::text
+t || ''; (t || '') COLLATE "C"; (t || '') COLLATE pg_catalog."C"; (t || '') COLLATE "POSIX"; (t || '') COLLATE "default"; (t || '') COLLATE "C" COLLATE "POSIX"; t COLLATE "C" || ''; t || '' COLLATE "C"
+t COLLATE "C"; upper(t); upper(t COLLATE "C"); upper(t) COLLATE "C"; t COLLATE "C" || t; t || t COLLATE "C"; t COLLATE "C" < 'b'; t < 'b'; NOT t COLLATE "C" >= 'b'

@@ -168,3 +168,13 @@ DROP SCHEMA "Staff" CASCADE
 SELECT relname::text FROM pg_class WHERE relnamespace = 'sales'::regnamespace
 DROP SCHEMA sales CASCADE
 CREATE TABLE nowhere (n int)
+-- A window that no call uses still has dependencies, and its aggregate groups the query.
+CREATE TABLE public.windowed (a int, b int, c int)
+CREATE VIEW public.unused_window AS SELECT a FROM public.windowed WINDOW w AS (PARTITION BY b ORDER BY c)
+ALTER TABLE public.windowed DROP COLUMN b
+ALTER TABLE public.windowed DROP COLUMN c
+ALTER TABLE public.windowed RENAME COLUMN c TO d
+TABLE public.unused_window
+SELECT 1 FROM public.windowed WINDOW w AS (ORDER BY count(*))
+SELECT 1 FROM public.windowed WINDOW w AS (ORDER BY absent)
+DROP TABLE public.windowed CASCADE

@@ -6,15 +6,18 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Parameter;
 import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.schema.Column;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.SqlLimits;
+import dev.skipline.storage.part.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,8 @@ public final class BindContext {
   final ObjectIdentifiers objectIdentifiers = new ObjectIdentifiers(this);
   final StringOperands strings = new StringOperands(this);
 
+  final FractionDigits fractionDigits;
+
   private final Counters counters;
   private final SubqueryResults subqueryResults;
 
@@ -64,6 +69,7 @@ public final class BindContext {
         new Counters(),
         new SubqueryResults(),
         new CanonicalSyntax(environment.getFactory()),
+        new FractionDigits(),
         null);
   }
 
@@ -74,8 +80,10 @@ public final class BindContext {
       Counters counters,
       SubqueryResults subqueryResults,
       CanonicalSyntax syntax,
+      FractionDigits fractionDigits,
       @Nullable ViewScope view) {
     this.syntax = syntax;
+    this.fractionDigits = fractionDigits;
     this.view = view;
     origins = new ExpressionOrigins(syntax);
     this.subqueryResults = subqueryResults;
@@ -99,6 +107,7 @@ public final class BindContext {
     plans = source.plans;
     syntax = source.syntax;
     origins = source.origins;
+    fractionDigits = source.fractionDigits;
     executing = source.executing;
     counters = source.counters;
     subqueryResults = source.subqueryResults;
@@ -144,7 +153,26 @@ public final class BindContext {
             output -> factory.padBlanks(objectIdentifiers.convertToName(output)));
     return values.equals(bound.plan().outputs())
         ? bound
-        : bound.withPlan(plans.createProject(bound.plan(), values));
+        : replacePlan(bound, plans.createProject(bound.plan(), values));
+  }
+
+  /** Returns {@code query} with {@code plan}, whose outputs stand for those of {@code query}. */
+  BoundQuery replacePlan(BoundQuery query, Plan plan) {
+    fractionDigits.mergeRows(List.of(query.plan().outputs()), plan.outputs());
+    return new BoundQuery(plan, query.names(), query.untypedValues(), query.stringTypes());
+  }
+
+  Plan.Scan createScan(Table table) {
+    Plan.Scan scan = plans.createScan(table);
+    List<Column> columns = table.schema().columns();
+    for (int index = 0; index < columns.size(); index++) {
+      fractionDigits.setDigits(scan.outputs().get(index), columns.get(index).fractionDigits());
+    }
+    return scan;
+  }
+
+  public FractionDigits getFractionDigits() {
+    return fractionDigits;
   }
 
   public PlanContext getPlanContext() {
@@ -164,6 +192,7 @@ public final class BindContext {
         new Counters(),
         subqueryResults,
         new CanonicalSyntax(environment.getFactory()),
+        new FractionDigits(),
         view);
   }
 
@@ -180,6 +209,7 @@ public final class BindContext {
         sharesLimits ? counters : new Counters(),
         new SubqueryResults(),
         new CanonicalSyntax(environment.getFactory()),
+        new FractionDigits(),
         view);
   }
 
@@ -190,7 +220,8 @@ public final class BindContext {
   }
 
   BindContext startCheckingPass() {
-    return new BindContext(environment, parameters, false, counters, subqueryResults, syntax, view);
+    return new BindContext(
+        environment, parameters, false, counters, subqueryResults, syntax, fractionDigits, view);
   }
 
   /** Charges {@code rows} until the statement ends. */

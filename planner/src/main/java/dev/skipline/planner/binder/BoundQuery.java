@@ -20,10 +20,6 @@ public record BoundQuery(
     List<String> names,
     Map<Integer, Expression> untypedValues,
     List<StringType> stringTypes) {
-  BoundQuery withPlan(Plan newPlan) {
-    return new BoundQuery(newPlan, names, untypedValues, stringTypes);
-  }
-
   /** Returns the result columns, with IDs from 1. */
   public List<Column> listColumns() {
     List<Column> columns = new ArrayList<>(names.size());

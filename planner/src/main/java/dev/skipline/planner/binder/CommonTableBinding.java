@@ -73,7 +73,7 @@ final class CommonTableBinding {
                         .getSubqueryResults()
                         .computeResult(definition, () -> computeRows(context)),
                 context.plans.allocateColumns(checked.plan().outputs()));
-    return Relation.of(checked.withPlan(plan), null)
+    return Relation.of(context.replacePlan(checked, plan), null)
         .withAlias(definition.name(), definition.columnNames());
   }
 

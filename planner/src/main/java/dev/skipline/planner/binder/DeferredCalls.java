@@ -11,13 +11,17 @@ import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.WindowDefinition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The calls of one SELECT that need an operator of their own, and the columns of their results. */
 final class DeferredCalls {
   final Map<String, WindowDefinition> namedWindows;
+  final Set<@Nullable String> usedWindowNames = new HashSet<>();
   final Map<AggregateCall, ColumnReference> aggregates = new LinkedHashMap<>();
   final Map<WindowCall, ColumnReference> windows = new LinkedHashMap<>();
 

@@ -146,6 +146,7 @@ final class ExpressionBinder {
                   : bindOperation(name, bindArguments(name, operands));
           case Node.FunctionCall call -> bindFunction(call);
           case Node.Cast cast -> bindCast(bindCastOperand(cast), cast.target());
+          case Node.Collate collate -> bindCollatedOperand(collate);
           case Node.Placeholder(int number) ->
               context.parameters.bindParameter(number, context.factory);
           case Node.Shorthand shorthand -> bindShorthand(shorthand);
@@ -177,6 +178,7 @@ final class ExpressionBinder {
               throw SqlErrors.createUnsupportedError("a row value in this position");
         };
     context.exitNode();
+    context.fractionDigits.deriveDigits(node);
     if (StringType.of(expression.type()) != StringType.NONE) {
       context.strings.setType(node, findStringType(node, expression.type()));
     }
@@ -187,7 +189,17 @@ final class ExpressionBinder {
       expression =
           sharedSubqueries.merge(context.syntax.getId(node), expression, (first, _) -> first);
     }
-    return marksOrigins ? context.origins.markNode(node, expression) : expression;
+    return marksOrigins ? context.origins.markNode(node, expression, context.strings) : expression;
+  }
+
+  private Expression bindCollatedOperand(Node.Collate collate) {
+    Expression operand = bindExpression(collate.operand());
+    DataType type = operand.type();
+    if (!type.equals(DataType.UNKNOWN) && StringType.of(type) == StringType.NONE) {
+      throw SqlException.of(
+          SqlState.DATATYPE_MISMATCH, "collations are not supported by type %s", type);
+    }
+    return operand;
   }
 
   private Expression bindShorthand(Node.Shorthand shorthand) {
@@ -255,6 +267,7 @@ final class ExpressionBinder {
       case Node.FunctionCall call when call.withinGroup() ->
           strings.findCommonType(List.of(call.order().getFirst().expression()));
       case Node.FunctionCall call -> strings.findResultType(call.name(), call.arguments(), type);
+      case Node.Collate collate -> strings.getType(collate.operand());
       case Node.Shorthand shorthand -> strings.getType(shorthand.expansion());
       case Node.ColumnName _, Node.Subquery _ -> strings.getType(node);
       default -> StringType.of(type);
@@ -421,7 +434,9 @@ final class ExpressionBinder {
   private Expression bindColumn(Node.ColumnName name) {
     Expression column = findColumn(name);
     if (column != null) {
-      context.strings.setType(name, resolveColumn(name).stringType());
+      Relation.NamedColumn resolved = resolveColumn(name);
+      context.strings.setType(name, resolved.stringType());
+      context.fractionDigits.copyDigits(resolved.value(), name);
       return column;
     }
     throw name.qualifier() != null
@@ -458,6 +473,7 @@ final class ExpressionBinder {
   private Expression bindFunction(Node.FunctionCall call) {
     if (call.window() != null) {
       DeferredCalls target = requireStage(Stage.PROJECTION, SqlState.WINDOWING_ERROR, "window");
+      target.usedWindowNames.add(call.window().baseName());
       WindowCall window =
           new WindowBinder(
                   allowCalls(target, Stage.GROUPED, "window functions"), target.namedWindows)

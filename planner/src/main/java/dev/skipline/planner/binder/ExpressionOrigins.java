@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionOrigins {
   private static final String MARKER = "origin_marker";
 
+  /** A call of this, inside a marker, keeps the position of a COLLATE clause in an expression. */
+  private static final String COLLATION_MARKER = "collation_marker";
+
   /** Binding replaces these by an operand if the other operands are constant. */
   private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
 
@@ -104,7 +107,7 @@ final class ExpressionOrigins {
   }
 
   /** Marks {@code value}, the bound {@code node}, whose operands have been marked. */
-  Expression markNode(Node node, Expression value) {
+  Expression markNode(Node node, Expression value, StringOperands strings) {
     Origin origin = new Origin(new HashSet<>(), new HashSet<>());
     boolean readsColumn = collectOrigins(value, origin);
     for (Node operand : listOperands(node)) {
@@ -117,6 +120,18 @@ final class ExpressionOrigins {
       }
       case Node.ColumnName _ when !readsColumn -> origin.retained.add(syntax.getId(node));
       case Node.Placeholder _ -> origin.folded.add(node);
+      case Node.Collate(Node operand, String collation) -> {
+        // PostgreSQL's planner removes the collation that the operand's type has anyway.
+        if (collation.equals(strings.getType(operand) == StringType.NAME ? "C" : "default")) {
+          origin.folded.add(syntax.getId(node));
+        } else if (readsColumn) {
+          Expression name = new Constant(collation, DataType.TEXT);
+          return createMarker(
+              new Call(COLLATION_MARKER, List.of(value, name), value.type()), origin);
+        } else {
+          origin.retained.add(syntax.getId(node));
+        }
+      }
       case Node.Cast(Node.Literal _, _) -> {}
       case Node.Cast cast when readsColumn -> {
         if (cast.target().name().equals("varchar") && dropsVarcharLength(value)) {
@@ -269,6 +284,7 @@ final class ExpressionOrigins {
       case Node.Operation operation -> operation.operands();
       case Node.FunctionCall call -> call.arguments();
       case Node.Cast cast -> List.of(cast.operand());
+      case Node.Collate collate -> List.of(collate.operand());
       case Node.Shorthand shorthand -> List.of(shorthand.expansion());
       case Node.Quantified quantified -> List.of(quantified.left(), quantified.array());
       default -> List.of();
@@ -310,11 +326,19 @@ final class ExpressionOrigins {
         : value;
   }
 
+  /** Returns the operand of {@code value} if that is the marker of a collation, or else null. */
+  static @Nullable Expression findCollatedOperand(Expression value) {
+    return value instanceof Call call && call.function().equals(COLLATION_MARKER)
+        ? call.arguments().getFirst()
+        : null;
+  }
+
   static Expression removeMarkers(Expression expression) {
     return Expressions.rewrite(
         expression,
         node ->
-            node instanceof Call call && call.function().equals(MARKER)
+            node instanceof Call call
+                    && (call.function().equals(MARKER) || call.function().equals(COLLATION_MARKER))
                 ? removeMarkers(call.arguments().getFirst())
                 : null);
   }

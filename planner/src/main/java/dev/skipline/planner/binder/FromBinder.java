@@ -198,7 +198,9 @@ final class FromBinder {
               first.value(),
               strings.convertValue(second.value(), second.stringType(), first.stringType()));
       Expression merged =
-          mergeUsingColumns(join.kind(), values, first.stringType() == second.stringType());
+          context.fractionDigits.mergeSides(
+              List.of(first.value(), second.value()),
+              mergeUsingColumns(join.kind(), values, first.stringType() == second.stringType()));
       columns.replaceAll(column ->
           column.name().equals(name)
               ? new Relation.NamedColumn(

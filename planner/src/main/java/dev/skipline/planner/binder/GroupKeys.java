@@ -147,7 +147,10 @@ final class GroupKeys {
     if (replaced != null) {
       return replaced;
     }
-    if (context.origins.findOrigin(body) != null) {
+    Expression collated = ExpressionOrigins.findCollatedOperand(body);
+    if (collated != null) {
+      replaced = replaceByOrigin(collated);
+    } else if (context.origins.findOrigin(body) != null) {
       replaced = replaceByOrigin(body);
     } else if (body instanceof Call call) {
       replaced =

@@ -115,6 +115,7 @@ final class LateralJoin {
               values.next(),
               column.stringType(),
               column.qualifiedOnly()));
+      context.fractionDigits.copyDigits(column.value(), columns.getLast().value());
       if (context.view != null) {
         context.view.recordCopy(column, columns.getLast());
       }

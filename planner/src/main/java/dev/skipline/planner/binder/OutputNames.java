@@ -17,6 +17,7 @@ final class OutputNames {
     }
     return switch (node) {
       case Node.Cast cast -> cast.target().name();
+      case Node.Collate collate -> deriveName(collate.operand());
       case Node.Shorthand shorthand -> deriveName(shorthand.expansion());
       case Node.Operation operation when operation.name().equals("case") -> "case";
       default -> "?column?";
@@ -30,6 +31,7 @@ final class OutputNames {
       case Node.FunctionCall call -> call.name();
       case Node.FieldAccess access -> access.field();
       case Node.Cast cast -> findDefiniteName(cast.operand());
+      case Node.Collate collate -> findDefiniteName(collate.operand());
       case Node.Shorthand shorthand -> findDefiniteName(shorthand.expansion());
       case Node.Operation operation ->
           switch (operation.name()) {

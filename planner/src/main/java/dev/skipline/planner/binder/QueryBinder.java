@@ -66,7 +66,7 @@ final class QueryBinder {
       context.markUnrepeatable();
       long offset = bindRowCount(query.offset(), "OFFSET", 0, enclosing);
       long count = bindRowCount(query.limit(), "LIMIT", ScanOutput.NO_LIMIT, enclosing);
-      bound = bound.withPlan(VolatileOutputs.addLimit(bound.plan(), offset, count));
+      bound = context.replacePlan(bound, VolatileOutputs.addLimit(bound.plan(), offset, count));
     }
     context.exitNode();
     return bound;
@@ -124,11 +124,9 @@ final class QueryBinder {
             .toList();
     List<String> names =
         IntStream.rangeClosed(1, types.size()).mapToObj(number -> "column" + number).toList();
-    return new BoundQuery(
-        new Plan.Values(typedRows, context.plans.allocateColumns(typedRows.getFirst())),
-        names,
-        Map.of(),
-        stringTypes);
+    List<ColumnReference> outputs = context.plans.allocateColumns(typedRows.getFirst());
+    context.fractionDigits.mergeRows(values.rows(), outputs);
+    return new BoundQuery(new Plan.Values(typedRows, outputs), names, Map.of(), stringTypes);
   }
 
   private BoundQuery bindSetOperation(QueryBody.SetOperation operation, EnclosingScope enclosing) {
@@ -206,6 +204,8 @@ final class QueryBinder {
     } else if (operator == QueryBody.SetOperator.UNION) {
       plan = Plan.Aggregate.removeDuplicates(plan);
     }
+    context.fractionDigits.mergeRows(
+        Lists.transform(operands, operand -> operand.plan().outputs()), plan.outputs());
     return new BoundQuery(plan, operands.getFirst().names(), Map.of(), stringTypes);
   }
 

@@ -43,7 +43,7 @@ final class RelationBinder {
       }
       case NamedRelation.Stored stored ->
           Relation.of(
-              context.plans.createScan(stored.table()),
+              context.createScan(stored.table()),
               qualifier,
               Lists.transform(stored.table().schema().columns(), Column::name));
       case NamedRelation.StoredView view -> ViewBinder.bindView(view, context);

@@ -219,7 +219,7 @@ public final class RollupBinder {
                 aggregate.outputs()),
             project.expressions(),
             project.outputs());
-    return query.withPlan(plan);
+    return context.replacePlan(query, plan);
   }
 
   private static BoundQuery bindText(Table table, Projection.Rollup rollup, BindContext context) {
@@ -250,7 +250,7 @@ public final class RollupBinder {
     RelationName qualifier =
         new RelationName(
             requireNonNullElse(name.schema(), RelationName.PUBLIC_SCHEMA), name.name());
-    Plan.Scan scan = context.plans.createScan(table);
+    Plan.Scan scan = context.createScan(table);
     List<Relation.NamedColumn> columns = new ArrayList<>();
     // These include dropped columns, which no key or aggregate reads but which aliases count.
     for (Column column : requireNonNullElse(rollup.sourceColumns(), table.schema().columns())) {

@@ -22,6 +22,7 @@ import dev.skipline.sql.OrderItem;
 import dev.skipline.sql.QueryBody;
 import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlLimits;
+import dev.skipline.sql.WindowDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -60,6 +61,9 @@ final class SelectBinder {
 
   private final List<String> names = new ArrayList<>();
   private final List<StringType> stringTypes = new ArrayList<>();
+
+  /** For each output, its value in {@link FractionDigits}. */
+  private final List<Object> outputSources = new ArrayList<>();
 
   /**
    * The index of each output that calls a volatile function, possibly in an aggregate or subquery.
@@ -143,17 +147,16 @@ final class SelectBinder {
       context.markUnrepeatable();
       plan = new Plan.DistinctOn(plan, distinctTargets.stream().map(outputs::get).toList());
     }
-    return new BoundQuery(
-        postponed.projectOutputs(plan, outputs, names.size(), context.plans),
-        names,
-        untypedValues,
-        stringTypes);
+    plan = postponed.projectOutputs(plan, outputs, names.size(), context.plans);
+    context.fractionDigits.mergeRows(List.of(outputSources), plan.outputs());
+    return new BoundQuery(plan, names, untypedValues, stringTypes);
   }
 
   private void bindItem(QueryBody.SelectItem item) {
     if (!(item.expression() instanceof Node.Star star)) {
       int volatileCount = context.getVolatileCount();
       nodesByOutput.put(names.size(), item.expression());
+      outputSources.add(item.expression());
       addOutput(
           targetBinder.bindExpression(item.expression()),
           context.strings.getType(item.expression()),
@@ -172,6 +175,7 @@ final class SelectBinder {
     }
     context.countNodes(columns.size());
     context.recordReads(columns, true);
+    columns.forEach(column -> outputSources.add(column.value()));
     columns.forEach(column ->
         addOutput(targetBinder.markColumn(column.value()), column.stringType(), column.name()));
   }
@@ -281,8 +285,10 @@ final class SelectBinder {
             : targetBinder
                 .allowCalls(calls, ExpressionBinder.Stage.GROUPED, "HAVING")
                 .bindPredicate(select.having());
+    boolean hasWindowAggregate = checkUnusedWindows();
     boolean grouped =
         select.groupBy() != null
+            || hasWindowAggregate
             || having != null
             || !calls.aggregates.isEmpty()
             || !calls.groupings.isEmpty();
@@ -324,6 +330,26 @@ final class SelectBinder {
       targets.set(index, key != null ? key : adapter.apply(targets.get(index)));
     }
     return plan;
+  }
+
+  /**
+   * Binds the named windows that no call uses, since a view depends on their columns. Returns
+   * whether one has an aggregate, which groups the query.
+   */
+  private boolean checkUnusedWindows() {
+    boolean hasAggregate = false;
+    for (Map.Entry<String, WindowDefinition> window : select.windows().entrySet()) {
+      if (!calls.usedWindowNames.contains(window.getKey())) {
+        DeferredCalls unusedCalls = new DeferredCalls(Map.of());
+        ExpressionBinder binder =
+            new ExpressionBinder(context.startCheckingPass(), input, enclosing, "WINDOW")
+                .allowCalls(unusedCalls, ExpressionBinder.Stage.GROUPED, "window definitions");
+        window.getValue().partition().forEach(binder::bindValue);
+        window.getValue().order().forEach(item -> binder.bindValue(item.expression()));
+        hasAggregate |= !unusedCalls.aggregates.isEmpty();
+      }
+    }
+    return hasAggregate;
   }
 
   private Plan addAggregate(Plan filtered) {
@@ -379,6 +405,7 @@ final class SelectBinder {
   private static boolean isLiteral(Node node) {
     return switch (node) {
       case Node.Literal _, Node.NumberLiteral _, Node.Placeholder _ -> true;
+      case Node.Collate collate -> isLiteral(collate.operand());
       case Node.Cast cast -> isLiteral(cast.operand());
       default -> false;
     };

@@ -41,6 +41,9 @@ final class SubqueryBinder {
     types = Vectors.getTypes(checked.plan().outputs());
     stringTypes = checked.stringTypes();
     context.strings.resolveUntypedOutputs(checked);
+    if (subquery.kind() == Node.SubqueryKind.SCALAR && types.size() == 1) {
+      context.fractionDigits.copyDigits(checked.plan().outputs().getFirst(), subquery);
+    }
   }
 
   boolean isCorrelated() {
