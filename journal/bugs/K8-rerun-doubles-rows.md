@@ -74,7 +74,23 @@ The price is a false refusal of a new file that fits into such a load: late rows
 The error names the load and the option. A load of one file is suspected only under its own name, since files of equal size and range are common there,
 one per site for example, and its digest has already ruled out equal bytes. That covers a later `gzip` or partition column.
 
-Still undecidable, and loaded: a rerun whose options change the row count or the times; a single file that is both renamed and recompressed or read
-with other options; part of a load of version 0.1.0, whose record does not tell files from a plain `COPY`. Two partial runs that commit at once below feature level 5 can also both pass.
-
 `CompatibilityTest.partialRerunOfLoadAtFeatureLevel4IsRefused` failed without the fix.
+
+## Other options, other compression and version 0.1.0
+
+| Rerun | Fix | Cost |
+|---|---|---|
+| With options that change the row count or the times | The old digest is a hash of the bytes' digest and the options, so `OptionVariants` guesses the options: the defaults, and one changed option. A match is exact. | Up to 50,000 short hashes per check while the table has such a load (not timed) |
+| One file, renamed and compressed | Equal row count and times, with another compression suffix, are refused. | A false refusal if a source changes its compression and has files of one size |
+| Part of a load of version 0.1.0 | Its row count and days must rule the file out. | Late rows of its days, and any smaller file of a table without a time column, need `--allow-identical-files`. |
+
+Refusing a known name whose times are shifted by a zone offset was rejected: it describes the next hour's `part-0.parquet` too.
+
+What remains has expected failures in `UnrecognizedRerunTest`:
+
+- **Options that no guess finds**, such as two that were dropped. The record has only a hash of them, and they are unbounded strings. With another row count or other times,
+  nothing else in the record differs from that of a load of other rows.
+- **A renamed file that was compressed anew in the same format.** Its name and bytes are new. The record then equals that of another site's file of the same size and period, which must load.
+  Only a comparison of the stored rows could tell; it is not built.
+- **Two concurrent partial runs below level 5.** Each broker checks a state that lacks the other load, so only the state machine sees both. It must decide as members of protocol version 4 do,
+  which compare whole digests and have no precondition on the load version. Refusing every load of several files would break a rolling upgrade.

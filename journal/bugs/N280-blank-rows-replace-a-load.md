@@ -8,6 +8,8 @@ Each stream and shard reports whether it has any, and shard 0 refuses a replacem
 still load where they replace nothing. `COPY` and the `load` command share this path; HTTP accepts no `COPY FROM`.
 
 Skipping the rows was rejected, since PostgreSQL loads them. An explicit NULL (`\N`, the `--null` text, Parquet, binary) counts as content: a failed export does not write it.
-Both new fields are hints, so rows that a node of protocol version 4 decodes or gathers count as content during a rolling upgrade.
+Both new fields are hints, which a node of protocol version 4 does not send. `TextSplitter` therefore also looks for a byte other than a separator, a quote or a space,
+and stops at the first. During a rolling upgrade, two cases still count as content: rows that an old broker receives, and blank rows beside a repeated header
+or an end marker that an old storage node decodes. `BlankInputTest` covers the search, which failed before, and has the repeated header as an expected failure.
 
 **Tests.** `LoadRerunTest.replacementOfBlankLinesInOneColumnIsRefused` and `replacementOfSeparatorRowsIsRefused` failed without the fix.

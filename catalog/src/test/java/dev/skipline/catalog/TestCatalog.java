@@ -9,6 +9,7 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.ProtocolVersion;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
@@ -27,7 +28,11 @@ public final class TestCatalog {
   private CatalogState state = CatalogState.EMPTY;
 
   public TestCatalog(int nodeCount, int zoneCount) {
-    submitCommand(new CatalogCommand.Initialize("cluster", ADMINISTRATOR, 3));
+    this(nodeCount, zoneCount, ProtocolVersion.SUPPORTED.latest());
+  }
+
+  public TestCatalog(int nodeCount, int zoneCount, int featureLevel) {
+    submitCommand(new CatalogCommand.Initialize("cluster", ADMINISTRATOR, 3, featureLevel));
     addNodes(nodeCount, zoneCount);
   }
 

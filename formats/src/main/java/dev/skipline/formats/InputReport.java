@@ -22,6 +22,7 @@ public final class InputReport {
   private boolean refusesRepeatedHeaders;
   private RowExtent extent = RowExtent.EMPTY;
   private boolean isLoneEndMarker;
+  private boolean isBlank;
 
   public InputReport(String fileName) {
     this.fileName = fileName;
@@ -91,9 +92,14 @@ public final class InputReport {
     return extent.rowCount() > 0;
   }
 
+  /** Records that all rows are blank, which a decoder of protocol version 4 does not report. */
+  synchronized void markBlank() {
+    isBlank = true;
+  }
+
   /** Returns whether some row has a field that is not blank. */
   public synchronized boolean hasContent() {
-    return extent.rowCount() > findings.blankRowCount();
+    return !isBlank && extent.rowCount() > findings.blankRowCount();
   }
 
   public synchronized void addFindings(DecodeFindings splitFindings) {

@@ -14,6 +14,9 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
 
   private final TextDialect dialect;
 
+  /** Whether a scanned record has a byte other than a separator, a quote or a space. */
+  private boolean hasValue;
+
   private TextSplitter(TextDialect dialect) {
     this.dialect = dialect;
   }
@@ -45,11 +48,30 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
       report.requireDecimalPoint();
     }
     reader.skipRecords(header.skippedRecords());
+    TextSplitter splitter = new TextSplitter(header.dialect());
     reader.transferSplits(
-        new TextSplitter(header.dialect()),
+        (bytes, length, isEndOfInput, firstRow) -> {
+          splitter.searchValue(bytes, length);
+          return splitter.scanRecords(bytes, length, isEndOfInput, firstRow);
+        },
         blocks ->
             new RecordSplit(context, header.dialect(), header.layout(), header.names(), blocks),
         sink);
+    if (!splitter.hasValue) {
+      report.markBlank();
+    }
+  }
+
+  private void searchValue(byte[] bytes, int length) {
+    for (int index = 0; index < length && !hasValue; index++) {
+      byte value = bytes[index];
+      hasValue =
+          value != dialect.delimiter()
+              && value != ' '
+              && value != '\n'
+              && value != '\r'
+              && !(dialect.isCsv() && value == dialect.quote());
+    }
   }
 
   /** Buffers the first two records, and returns {@code dialect} with the input's terminator. */

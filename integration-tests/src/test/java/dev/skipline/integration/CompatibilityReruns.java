@@ -30,6 +30,7 @@ final class CompatibilityReruns {
     runLoad(cluster, "untimed", first, second).assertSuccess();
     assertRefused(runLoad(cluster, "timed", first));
     assertStrayRowsRefuseOnlyFewRows(cluster, directory);
+    assertOtherOptionsAreRefused(cluster, directory);
 
     assertNewWritesAreRefused(cluster);
 
@@ -44,11 +45,13 @@ final class CompatibilityReruns {
     assertRefused(runLoad(cluster, "timed", renamed, later));
     assertRefused(runLoad(cluster, "timed", "--per-file", renamed));
     assertRefused(runLoad(cluster, "untimed", renamed));
-    Path compressed = Path.of(single + ".gz");
-    try (var output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
-      Files.copy(single, output);
+    for (String name : List.of("single.csv.gz", "other.csv.gz")) {
+      Path compressed = directory.resolve(name);
+      try (var output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+        Files.copy(single, output);
+      }
+      assertRefused(runLoad(cluster, "timed", compressed));
     }
-    assertRefused(runLoad(cluster, "timed", compressed));
 
     assertThat(runLoad(cluster, "timed", first, renamed).assertSuccess())
         .contains("already loaded");
@@ -58,6 +61,33 @@ final class CompatibilityReruns {
     assertThat(cluster.queryRows("SELECT id FROM timed ORDER BY id"))
         .containsExactly("1", "2", "3", "4", "5");
     assertThat(cluster.queryRows("SELECT id FROM untimed ORDER BY id")).containsExactly("1", "3");
+  }
+
+  /** The table events of {@code cluster} must have load 0, from a release that kept no origin. */
+  static void assertPartOfLoadWithoutOriginIsRefused(TestCluster cluster) throws Exception {
+    Path part = Files.createTempFile(cluster.getLocalCluster().getDirectory(), "part-", ".csv");
+    String rows = String.join("\n", CompatibilityData.generateRows(0).subList(0, 5));
+    Files.writeString(part, rows.replace("null", "").replace('|', ',') + "\n");
+    assertRefused(runLoad(cluster, "events", "--header=false", part));
+  }
+
+  private static void assertOtherOptionsAreRefused(TestCluster cluster, Path directory)
+      throws Exception {
+    cluster.executeSql("CREATE TABLE zoned (id int, at timestamptz) WITH (time_column = 'at')");
+    Path first = writeRow(directory, "zoned-1.csv", 1);
+    Path second = writeRow(directory, "zoned-2.csv", 2);
+    Path pair =
+        Files.writeString(
+            directory.resolve("pair.csv"), "id,at\n3,2027-03-01 00:00\n4,2027-03-02 00:00\n");
+    runLoad(cluster, "zoned", "--time-zone=Asia/Tokyo", first, second).assertSuccess();
+    runLoad(cluster, "zoned", pair).assertSuccess();
+    for (CommandResult result :
+        List.of(
+            runLoad(cluster, "zoned", first, second),
+            runLoad(cluster, "zoned", "--time-zone=Asia/Tokyo", "--skip-after-header=1", pair))) {
+      assertThat(result.errors()).contains("other options", "23505");
+    }
+    assertThat(cluster.queryRows("SELECT count(*) FROM zoned")).containsExactly("4");
   }
 
   private static void assertNewWritesAreRefused(TestCluster cluster) {

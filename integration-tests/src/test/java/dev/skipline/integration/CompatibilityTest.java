@@ -45,6 +45,9 @@ class CompatibilityTest {
           .isEqualTo(cluster.queryRows("SELECT count(*) FROM events"));
       cluster.waitUntilRowContains(
           "EXPLAIN SELECT * FROM events_hourly", "Rollup scan on events_hourly");
+      if (protocolVersion == 1) {
+        CompatibilityReruns.assertPartOfLoadWithoutOriginIsRefused(cluster);
+      }
       assertEvents(cluster, 0, 1);
       assertThat(
               cluster.queryRows(

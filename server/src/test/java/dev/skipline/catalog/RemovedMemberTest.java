@@ -99,6 +99,52 @@ class RemovedMemberTest {
         .hasMessageContaining("--catalog lists only this member");
   }
 
+  /** An expected failure: see journal/bugs/K1-no-witness.md. */
+  @Test
+  void singleMemberWhoseOptionIsRolledBackTooServesItsOldState() throws Exception {
+    cluster = new InProcessCluster(directory, 1, 3);
+    addMemberAndRollBack();
+
+    setOption(SINGLE);
+    var _ = cluster.launchNodes(SINGLE, "storage-1", "storage-2");
+    assertKnownLoss();
+  }
+
+  /** An expected failure: see journal/bugs/K1-no-witness.md. */
+  @Test
+  void oldDisksOfAllFormerMembersServeTheirOldState() throws Exception {
+    cluster = new InProcessCluster(directory, 3);
+    setMembers(SINGLE, REMOVED);
+    cluster.stopNodes(ADDED);
+    cluster.wipeDisk(ADDED);
+    String[] rolledBack = {SINGLE, REMOVED, "storage-1", "storage-2"};
+    setOption(SINGLE, REMOVED);
+    cluster.stopNodes(rolledBack);
+    for (String name : rolledBack) {
+      cluster.copyDisk(name, name + "-copy");
+    }
+    cluster.startNodes(rolledBack);
+    setOption(SINGLE, ADDED, REMOVED);
+    cluster.startNodes(ADDED);
+    setMembers(SINGLE, ADDED);
+    cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
+    cluster.stopNodes(SINGLE, ADDED, REMOVED, "storage-1", "storage-2", "storage-3");
+    for (String name : rolledBack) {
+      cluster.copyDisk(name + "-copy", name);
+    }
+
+    setOption(SINGLE, REMOVED);
+    var _ = cluster.launchNodes(rolledBack);
+    assertKnownLoss();
+  }
+
+  /** The correct outcome is a refusal, or a state that has the table. */
+  private void assertKnownLoss() {
+    assertThat(readTableNames(TIMEOUT))
+        .as("K1 no longer fails: assert the refusal, and remove its known issue in README.md")
+        .doesNotContain("acknowledged");
+  }
+
   private void waitUntilLogMayBeOutdated() throws Exception {
     waitUntil(
         "the member refuses to serve",

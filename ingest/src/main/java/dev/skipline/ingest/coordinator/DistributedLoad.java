@@ -87,6 +87,9 @@ final class DistributedLoad implements CopyLoad {
   /** Whether the runs of a query, or of another transaction, have a row that is not blank. */
   private boolean hasReceivedContent;
 
+  /** Of the latest input. A command gives all its files of one format the same options. */
+  private @Nullable OptionVariants optionVariants;
+
   /** What is left for COMMIT after AWAIT_SHARDS. */
   private @Nullable CommitStep remainingStep;
 
@@ -224,6 +227,7 @@ final class DistributedLoad implements CopyLoad {
     }
     PermittedInput input = new PermittedInput(clientInput, coordinator.inputPermits, context);
     String columnIds = " " + columns.stream().map(Column::id).toList();
+    optionVariants = new OptionVariants(contentOptions, columnIds);
     DigestingStream content =
         new DigestingStream(
             input,
@@ -478,6 +482,7 @@ final class DistributedLoad implements CopyLoad {
             files,
             // The legacy digests of equal files in two partitions are equal.
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
+            optionVariants,
             replacedLoads.loadIds(),
             overwrite != null);
     if (duplicatePolicy.idPrefix() != null) {

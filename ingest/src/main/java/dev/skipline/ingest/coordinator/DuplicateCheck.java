@@ -49,6 +49,7 @@ final class DuplicateCheck {
   private final LossRecovery recovery;
   private final List<FileDigest> files;
   private final List<String> contentDigests;
+  private final @Nullable OptionVariants optionVariants;
   private final List<String> replacedLoadIds;
   private final boolean isOverwrite;
 
@@ -61,6 +62,7 @@ final class DuplicateCheck {
       LossRecovery recovery,
       List<FileDigest> files,
       List<String> contentDigests,
+      @Nullable OptionVariants optionVariants,
       List<String> replacedLoadIds,
       boolean isOverwrite) {
     this.isOverwrite = isOverwrite;
@@ -68,6 +70,7 @@ final class DuplicateCheck {
     this.recovery = recovery;
     this.files = files;
     this.contentDigests = contentDigests;
+    this.optionVariants = optionVariants;
     this.replacedLoadIds = replacedLoadIds;
   }
 
@@ -139,7 +142,7 @@ final class DuplicateCheck {
       return List.of();
     }
     Table table = state.getTable(recovery.tableId());
-    FileMatcher matcher = new FileMatcher(files, contentDigests);
+    FileMatcher matcher = new FileMatcher(files, contentDigests, optionVariants);
     Map<FileDigest, Finding> findings = new HashMap<>();
     for (LoadRecord load : state.getLoads(recovery.tableId()).values()) {
       List<FileMatcher.Match> matches =

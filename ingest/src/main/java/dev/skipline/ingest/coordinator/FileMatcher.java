@@ -1,6 +1,8 @@
 package dev.skipline.ingest.coordinator;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.LoadDigests;
@@ -13,12 +15,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the files of a new load in the records of committed loads. */
 final class FileMatcher {
   /** The sums of all subsets of up to this many files are compared with stored digests. */
   private static final int MAX_SUBSET_SEARCH_FILE_COUNT = 12;
+
+  /** Bounds the digests that one check computes under other options. */
+  private static final int MAX_VARIANT_DIGEST_COUNT = 50_000;
 
   /**
    * Says that {@code load} was read from {@code file}.
@@ -51,12 +58,19 @@ final class FileMatcher {
   /** By its content digest, the files that a load with the same options would have had. */
   private final Map<String, List<FileDigest>> filesByLoadDigest = new HashMap<>();
 
+  /** As {@link #filesByLoadDigest}, for a load with other options. */
+  private final Supplier<Map<String, List<FileDigest>>> filesByVariantDigest;
+
   /**
    * @param files the distinct files that have rows
    * @param contentDigests the digests that a load of all inputs may have
+   * @param variants null if the options of the files are unknown
    */
-  FileMatcher(List<FileDigest> files, List<String> contentDigests) {
+  FileMatcher(
+      List<FileDigest> files, List<String> contentDigests, @Nullable OptionVariants variants) {
     this.files = files;
+    filesByVariantDigest =
+        Suppliers.memoize(() -> variants == null ? Map.of() : computeVariantDigests(variants));
     for (FileDigest file : files) {
       file.listKeys().forEach(key -> filesByKey.put(key, file));
       file.columnIdsByEarlierKey().keySet().forEach(key -> filesByEarlierKey.put(key, file));
@@ -93,7 +107,28 @@ final class FileMatcher {
       matches.add(new Match(file, load, false, false));
     }
     findFilesByName(load).forEach(named -> matches.add(new Match(named, load, true, false)));
+    if (lacksEntries(load) && !load.removed()) {
+      filesByVariantDigest
+          .get()
+          .getOrDefault(LoadDigests.computeContentDigest(load.digest()), List.of())
+          .forEach(sameBytes -> matches.add(new Match(sameBytes, load, false, false)));
+    }
     return matches;
+  }
+
+  /** Returns the digests of a load of all files, and of each alone, under {@code variants}. */
+  private Map<String, List<FileDigest>> computeVariantDigests(OptionVariants variants) {
+    Map<String, List<FileDigest>> filesByDigest = new HashMap<>();
+    int variantCount = Math.ceilDiv(MAX_VARIANT_DIGEST_COUNT, files.size());
+    for (String interpretation : Iterables.limit(variants.listInterpretations(), variantCount)) {
+      List<String> digests = new ArrayList<>();
+      for (FileDigest file : files) {
+        digests.add(DigestingStream.addInterpretation(file.digest(), interpretation));
+        filesByDigest.put(digests.getLast(), List.of(file));
+      }
+      filesByDigest.put(LoadDigests.sumDigests(digests), files);
+    }
+    return filesByDigest;
   }
 
   private void addDigestMatches(

@@ -12,6 +12,7 @@ import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.storage.part.Part;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares files with a load from below {@link LoadedFiles#FEATURE_LEVEL}, after its digest has
@@ -27,7 +28,7 @@ final class PossibleDuplicates {
   static void checkFiles(
       List<FileDigest> files, boolean isPerFile, LoadRecord load, TableSchema schema) {
     LoadOrigin origin = load.origin();
-    if (origin == null || origin.fileCount() == 0 || !FileMatcher.lacksEntries(load)) {
+    if ((origin != null && origin.fileCount() == 0) || !FileMatcher.lacksEntries(load)) {
       return;
     }
     for (FileDigest file : files) {
@@ -41,21 +42,32 @@ final class PossibleDuplicates {
   }
 
   private static boolean mayHoldFile(
-      LoadRecord load, LoadOrigin origin, FileDigest file, TableSchema schema) {
+      LoadRecord load, @Nullable LoadOrigin origin, FileDigest file, TableSchema schema) {
     RowExtent extent = file.extent();
     if (extent == null) {
       return true;
     }
-    if (extent.rowCount() > load.rowCount()
-        || !coversTimes(origin, extent, schema)
-        || !mayHoldMainDay(load, extent)) {
+    if (extent.rowCount() > load.rowCount() || !mayHoldMainDay(load, extent)) {
       return false;
     }
-    // The digest of a single file has ruled out equal bytes with equal options.
-    return origin.fileCount() > 1
-        || (extent.rowCount() == load.rowCount()
-            && removeCompressionSuffix(file.name())
-                .equals(removeCompressionSuffix(origin.listFileNames().getFirst())));
+    // Version 0.1.0 recorded neither names nor times.
+    if (origin == null) {
+      return true;
+    }
+    return coversTimes(origin, extent, schema)
+        && (origin.fileCount() > 1
+            || (extent.rowCount() == load.rowCount()
+                && mayBeSameFile(file.name(), origin.listFileNames().getFirst())));
+  }
+
+  /** The digest of a single file has ruled out equal bytes, but not another compression. */
+  private static boolean mayBeSameFile(String name, String loadedName) {
+    return removeCompressionSuffix(name).equals(removeCompressionSuffix(loadedName))
+        || !getCompressionSuffix(name).equals(getCompressionSuffix(loadedName));
+  }
+
+  private static String getCompressionSuffix(String name) {
+    return name.substring(removeCompressionSuffix(name).length());
   }
 
   private static boolean coversTimes(LoadOrigin origin, RowExtent extent, TableSchema schema) {

@@ -48,16 +48,39 @@ class FileMatcherTest {
   }
 
   private static LoadRecord createRecord(List<FileDigest> loadedFiles) {
-    LoadOrigin origin =
-        LoadOrigin.of(null, null, null, Lists.transform(loadedFiles, FileDigest::name));
+    return createRecord(
+        loadedFiles,
+        LoadOrigin.of(null, null, null, Lists.transform(loadedFiles, FileDigest::name)));
+  }
+
+  /** Returns a load of one row on day 0. */
+  static LoadRecord createRecord(List<FileDigest> loadedFiles, LoadOrigin origin) {
     String digest = sumDigests(loadedFiles);
     return new LoadRecord(
-        "x", 1, digest, 1, 1, 1, 0, List.of(), false, 1, List.of(), false, null, origin, 0, null,
-        List.of(), Map.of(), null, null);
+        "x",
+        1,
+        digest,
+        1,
+        1,
+        1,
+        0,
+        List.of(0),
+        false,
+        1,
+        List.of(),
+        false,
+        null,
+        origin,
+        0,
+        null,
+        List.of(),
+        Map.of(),
+        null,
+        null);
   }
 
   private static List<String> findNames(List<FileDigest> newFiles, List<FileDigest> loadedFiles) {
-    return new FileMatcher(newFiles, List.of(sumDigests(newFiles)))
+    return new FileMatcher(newFiles, List.of(sumDigests(newFiles)), null)
         .findMatches(createRecord(loadedFiles)).stream()
             .map(match -> match.file().name())
             .distinct()
