@@ -33,13 +33,13 @@ record OptionVariants(Map<String, String> options, String suffix) {
               "epoch_unit", List.of("s", "ms", "us", "ns")));
 
   /**
-   * Returns the interpretation with the default options, and those that differ in one option, with
-   * other time zones last.
+   * Returns the interpretation with the defaults of those options, and the ones that differ in one
+   * option, with other time zones last.
    */
   List<String> listInterpretations() {
     Set<Map<String, String>> variants = new LinkedHashSet<>();
     Map<String, String> defaults = new TreeMap<>(options);
-    defaults.keySet().retainAll(Set.of("format"));
+    defaults.keySet().removeAll(USUAL_VALUES.keySet());
     defaults.put(TIME_ZONE, "UTC");
     variants.add(defaults);
     for (String name : options.keySet()) {
