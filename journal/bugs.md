@@ -175,18 +175,19 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N271 | fixed | RestoreHistoryTest (seen failing), CatalogRestoreTest | not rerun | a snapshot field after a forced restore |
 | N232, N237 | fixed with K5 | StringTypeDifferentialTest (seen failing) | pass | |
 | N233 | fixed | StringTypeDifferentialTest, SessionSemanticsTest (seen failing) | pass | |
-| N280 | fixed | LoadRerunTest (seen failing) | none | |
+| N280 | fixed, except on old nodes during a rolling upgrade | LoadRerunTest (seen failing), BlankInputTest (one expected failure) | none | |
 | N281 | [fixed](bugs/N281-key-spellings-and-quoted-keywords.md) | GroupKeyDifferentialTest, SqlFeatureDifferentialTest (seen failing) | pass | |
 | N282 | fixed | FailureDetectorTest (seen failing) | none | |
 | N290 | open: the advisor does not measure an aggregate's expression. A model tester found it, and made a ban stop the build. | none; the ban was checked by hand | none | |
-| K1 | fixed | MemberChangeSimulationTest, RemovedMemberTest (both seen failing), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
+| N300 | [fixed](bugs/N300-unsent-shuffle-responses.md) | ResponseWindowTest | not rerun | |
+| K1 | fixed, except for two [undetectable rollbacks](bugs/K1-no-witness.md) | MemberChangeSimulationTest, RemovedMemberTest (both seen failing; two expected failures), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
 | K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |
 | K4 | fixed | GroupKeyDifferentialTest (seen failing) | pass | a few rare keys are refused |
 | K5 | fixed | StringTypeDifferentialTest (seen failing) | pass | upgrade steps |
 | K6 | fixed; a `--decimal-separator`, `--time-zone` or `--null` meant for another column is undetectable | OptionScopeTest (seen failing) | pass, with the option that the error names | some real epochs need a column list |
 | K7 | fixed | LoadRerunTest (seen failing) | none | |
-| K8 | fixed; a file that may be in a load from before the upgrade is refused, except for the undecidable cases in docs/loading.md | LoadRerunTest, CompatibilityTest (both seen failing), FileMatcherTest | none | 32 bytes per file |
+| K8 | fixed; a file that may be in a load from before the upgrade is refused, except for the undecidable cases in docs/loading.md | LoadRerunTest, CompatibilityTest (both seen failing), FileMatcherTest, UnrecognizedRerunTest (expected failures) | none | 32 bytes per file |
 | K9 | fixed | HttpFramingTest (seen failing) | pass | large HTTP/1.0 responses are spilled |
 | K10 | fixed | ParquetCopyMemoryTest, ParquetCopyTest (seen failing in part) | 3 pass | no page index |
 | K11 | fixed | CsvFormulaTest (seen failing) | none | |

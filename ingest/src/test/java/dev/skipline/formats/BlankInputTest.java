@@ -27,7 +27,7 @@ class BlankInputTest {
   @Test
   void repeatedHeaderBesideBlankRowsCountsAsContent() throws IOException {
     assertThat(hasContent("a,b\n,\na,b\n"))
-        .as("K8 no longer fails: invert this assertion, and update its known issue in README.md")
+        .as("N280 no longer fails: invert this assertion, and update its known issue in README.md")
         .isTrue();
   }
 

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -108,6 +109,17 @@ public final class RpcServer implements AutoCloseable {
    */
   public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
     addRegistration(new Registration<>(method, false, (request, _) -> handler.apply(request)));
+  }
+
+  /**
+   * Like {@link #register}. The handler also gets a stage that completes when the response has left
+   * or the call has failed, for a {@link ResponseWindow}.
+   */
+  public <Q, R> void registerWithEnd(
+      RpcMethod<Q, R> method, BiFunction<Q, CompletionStage<?>, CompletableFuture<R>> handler) {
+    addRegistration(
+        new Registration<>(
+            method, false, (request, call) -> handler.apply(request, call.getEnd())));
   }
 
   /**

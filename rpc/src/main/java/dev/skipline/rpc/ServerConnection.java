@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,10 @@ final class ServerConnection extends FrameHandler {
 
     private Call(long id) {
       this.id = id;
+    }
+
+    CompletionStage<?> getEnd() {
+      return end;
     }
 
     NodeTask getTask() {

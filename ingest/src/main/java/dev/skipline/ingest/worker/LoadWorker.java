@@ -22,6 +22,7 @@ import dev.skipline.ingest.worker.WriteProtocol.RunId;
 import dev.skipline.ingest.worker.WriteProtocol.Upload;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.ResponseWindow;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.storage.part.FileId;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -73,6 +75,8 @@ public final class LoadWorker implements AutoCloseable {
   /** Has its own threads and memory, because {@code workers} wait for fetches on other nodes. */
   private final WorkExecutor fetchers =
       new WorkExecutor("write-fetcher", THREAD_COUNT, MEMORY_BYTES / 4, null);
+
+  private final ResponseWindow unsentFetches = new ResponseWindow(MEMORY_BYTES / 4);
 
   private final ExecutorService transfers = Executors.newVirtualThreadPerTaskExecutor();
   private final ScheduledExecutorService cleaner =
@@ -120,7 +124,7 @@ public final class LoadWorker implements AutoCloseable {
                 SegmentSampler.MEMORY_BYTES,
                 () -> SegmentSampler.sampleSegment(store, request)));
 
-    server.register(WriteProtocol.FETCH, this::startFetch);
+    server.registerWithEnd(WriteProtocol.FETCH, this::startFetch);
     new InputGatherer().registerHandlers(server);
     var _ =
         cleaner.scheduleWithFixedDelay(
@@ -185,9 +189,19 @@ public final class LoadWorker implements AutoCloseable {
     return () -> getSession(writeId).runTask(task);
   }
 
-  private CompletableFuture<FetchResult> startFetch(FetchRequest request) {
+  private CompletableFuture<FetchResult> startFetch(
+      FetchRequest request, CompletionStage<?> callEnd) {
     // The buffer, the slice and its encoded message.
-    return fetchers.submitTask(Duration.ZERO, 3L * Run.MAX_SLICE_BYTES, () -> copySlices(request));
+    return fetchers.submitTask(
+        Duration.ZERO,
+        3L * Run.MAX_SLICE_BYTES,
+        () -> {
+          FetchResult result = copySlices(request);
+          long byteCount = result.slices().stream().mapToLong(slice -> slice.bytes().length).sum();
+          // The slices and their encoded message stay until it has been sent.
+          unsentFetches.reserveBytes(2 * byteCount, callEnd);
+          return result;
+        });
   }
 
   private FetchResult copySlices(FetchRequest request) throws IOException {
@@ -293,7 +307,7 @@ public final class LoadWorker implements AutoCloseable {
           new FetchRequest(runIds.subList(index, runIds.size()), request.selection(), skippedCount);
       FetchResult result =
           node.equals(address)
-              ? startFetch(fetch).join()
+              ? startFetch(fetch, CompletableFuture.completedStage(Empty.INSTANCE)).join()
               : WriteProtocol.readRuns(client, node, peers, WriteProtocol.FETCH, fetch);
       for (ShuffledRows slice : result.slices()) {
         slicesByRun.computeIfAbsent(runIds.get(index++), _ -> new ArrayList<>()).add(slice);
