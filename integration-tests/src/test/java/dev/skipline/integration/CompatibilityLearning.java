@@ -12,7 +12,34 @@ final class CompatibilityLearning {
       "SELECT site, count(*) FROM %s.visits WHERE site < 2 GROUP BY 1 ORDER BY 1";
   private static final String LOOKUP = "SELECT site FROM %s.visits WHERE account = 29000";
 
+  private static final String COSTLY_GROUPING =
+      "SELECT site, sum(length(md5(account::text))) FROM %s.large GROUP BY 1";
+
   private CompatibilityLearning() {}
+
+  /** Sends queries that the default settings would learn from, before an upgrade is finalized. */
+  static void assertNothingIsLearned(TestCluster cluster) throws Exception {
+    cluster.executeSql("CREATE TABLE large (site integer, account integer)");
+    cluster.copyCsv("large", StorageFaults.generateCsv(1_000_000, row -> row % 4 + "," + row));
+    try (Connection connection = connectWithoutCache(cluster)) {
+      for (int queryIndex = 0; queryIndex < 6; queryIndex++) {
+        assertThat(usesLearnedProjection(connection, COSTLY_GROUPING, "public")).isFalse();
+      }
+    }
+    assertThat(cluster.queryRows("SELECT is_learning FROM system.learning_settings"))
+        .containsExactly("f");
+  }
+
+  /** Continues {@link #assertNothingIsLearned} once the upgrade is finalized. */
+  static void assertLearningStarts(TestCluster cluster) throws Exception {
+    assertThat(cluster.queryRows("SELECT * FROM system.query_templates")).isEmpty();
+    assertThat(cluster.queryRows("SELECT * FROM system.learned_projections")).isEmpty();
+    try (Connection connection = connectWithoutCache(cluster)) {
+      StorageFaults.waitUntil(
+          "the query uses a learned rollup",
+          () -> usesLearnedProjection(connection, COSTLY_GROUPING, "public"));
+    }
+  }
 
   /** The projections are pinned, so that they outlast any period without queries. */
   static void writeLearnedProjections(TestCluster cluster, String schema) throws Exception {
@@ -23,7 +50,6 @@ final class CompatibilityLearning {
     cluster.copyCsv(
         table, StorageFaults.generateCsv(ROW_COUNT, row -> "2027-01-05," + row % 20 + "," + row));
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_budget_percent = 1000");
-    cluster.executeSql("ALTER SYSTEM SET skipline.learning = on");
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1ms'");
     try (Connection connection = connectWithoutCache(cluster)) {
       StorageFaults.waitUntil(

@@ -32,6 +32,7 @@ final class CompatibilityReruns {
     assertStrayRowsRefuseOnlyFewRows(cluster, directory);
 
     assertNewWritesAreRefused(cluster);
+    CompatibilityLearning.assertNothingIsLearned(cluster);
 
     String dataDirectory = cluster.getLocalCluster().getDirectory().toString();
     StorageFaults.waitUntil(
@@ -41,6 +42,7 @@ final class CompatibilityReruns {
                         "admin", "finalize-upgrade", "--data-directory", dataDirectory)
                     .exitStatus()
                 == 0);
+    CompatibilityLearning.assertLearningStarts(cluster);
     assertRefused(runLoad(cluster, "timed", renamed, later));
     assertRefused(runLoad(cluster, "timed", "--per-file", renamed));
     assertRefused(runLoad(cluster, "untimed", renamed));

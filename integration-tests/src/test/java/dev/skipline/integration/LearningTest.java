@@ -44,6 +44,11 @@ class LearningTest {
   private static final String COVERED_LOOKUP = "SELECT ts, site FROM events WHERE account = 100%d";
   private static final String FETCHING_LOOKUP =
       "SELECT * FROM events WHERE account IN (7, 200%d) ORDER BY ts DESC, amount, device LIMIT 5";
+
+  /** Takes an expression, each unit of which costs about a millisecond per row, and a number. */
+  private static final String COSTLY_AGGREGATE =
+      "SELECT kind, sum(length(replace(repeat(device, 1 + 20000 * (%s)), '1', 'ab'))) FROM events WHERE site = 0 AND kind <> 'k%s' GROUP BY 1";
+
   private final List<String> allTemplates =
       List.of(
           PLAIN_ROLLUP,
@@ -369,6 +374,30 @@ class LearningTest {
         "SELECT DISTINCT mode, byte_count, build_error FROM system.learned_projections",
         "banned|0|22012");
     verifyQueries(templates);
+  }
+
+  @Test
+  void expressionThatIsCostlyOnFilteredOutRowsIsNotLearned() throws Exception {
+    for (int number = 0; number < 20; number++) {
+      explainQuery(COSTLY_AGGREGATE.formatted("site", number));
+    }
+    // The advisor has seen those queries by the time that it has served later ones.
+    waitUntilLearned(List.of(COVERED_LOOKUP));
+    assertThat(listProjections("kind")).containsExactly("index");
+  }
+
+  @Test
+  void buildThatFarExceedsItsPredictionIsStoppedAndBanned() throws Exception {
+    List<String> templates = List.of(COSTLY_AGGREGATE.formatted("site / 50", "%d"));
+    waitUntilLearned(templates);
+    cluster.copyCsv(
+        "events",
+        StorageFaults.generateCsv(
+            20_000, row -> firstDay.plusDays(DAY_COUNT - 1) + " 01:00Z,500,k1,p1,1,1," + row));
+    cluster.waitUntilResult(
+        "SELECT DISTINCT mode, byte_count, build_error FROM system.learned_projections",
+        "banned|0|53400");
+    waitUntilLearned(List.of(PLAIN_ROLLUP));
   }
 
   @Test

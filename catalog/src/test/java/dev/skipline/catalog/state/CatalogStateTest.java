@@ -142,6 +142,14 @@ class CatalogStateTest {
   }
 
   @Test
+  void learningSettingThatEqualsTheDefaultIsStored() {
+    assertThat(CatalogSnapshot.of(catalog.getState()).learning()).isNull();
+    catalog.changeSchema(new SchemaChange.SetLearning(LearningSettings.Field.ENABLED, 1));
+    assertThat(CatalogSnapshot.of(catalog.getState()).learning())
+        .isEqualTo(catalog.getState().learning());
+  }
+
+  @Test
   void learnedRollupMayLagButNeverOutlivesItsRows() {
     catalog.changeSchema(new SchemaChange.SetLearning(LearningSettings.Field.ENABLED, 1));
     long first = commitLoad("a", BASE);

@@ -8,18 +8,20 @@ import dev.skipline.core.codec.Tag;
  * @param budgetPercent their greatest size relative to a table's base layout
  * @param thresholdMillis the least CPU time that a new one would have saved
  * @param halfLifeMillis the time after which a query counts half
+ * @param isExplicit whether an operator has set a value. They are then stored even if they equal
+ *     the defaults, which a later release may change.
  */
 public record LearningSettings(
-    boolean isEnabled, long budgetPercent, long thresholdMillis, long halfLifeMillis) {
+    boolean isEnabled,
+    long budgetPercent,
+    long thresholdMillis,
+    long halfLifeMillis,
+    boolean isExplicit) {
   /** Below this feature level, nothing is recorded or learned. */
   public static final int FEATURE_LEVEL = 5;
 
-  /**
-   * Learning saves about a third of the CPU time of recurring long queries, but is off because its
-   * builds cost more than that in the first six minutes of mixed traffic. Turn it on where the same
-   * long templates or lookups recur for hours. See journal/learned-rollups.md.
-   */
-  public static final LearningSettings DEFAULT = new LearningSettings(false, 45, 1000, 3_600_000);
+  public static final LearningSettings DEFAULT =
+      new LearningSettings(true, 45, 1000, 3_600_000, false);
 
   /** Names a component. */
   public enum Field {
@@ -39,7 +41,8 @@ public record LearningSettings(
         field == Field.ENABLED ? value != 0 : isEnabled,
         field == Field.BUDGET ? value : budgetPercent,
         field == Field.THRESHOLD ? value : thresholdMillis,
-        field == Field.HALF_LIFE ? value : halfLifeMillis);
+        field == Field.HALF_LIFE ? value : halfLifeMillis,
+        true);
   }
 
   public double getThresholdNanos() {

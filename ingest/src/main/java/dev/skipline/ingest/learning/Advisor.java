@@ -1,7 +1,5 @@
 package dev.skipline.ingest.learning;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.catalog.CatalogClient;
@@ -15,11 +13,15 @@ import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.GroupTemplate;
 import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.Template;
 import dev.skipline.planner.access.workload.WorkloadLog;
+import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,8 +51,21 @@ final class Advisor {
   /** Learned projections leave this share of the disks free, and take at most half of the rest. */
   private static final double RESERVED_DISK_SHARE = 0.1;
 
-  /** A search that finds nothing is followed by a pause of this many times its duration. */
-  private static final int IDLE_SEARCH_FACTOR = 100;
+  /** A search is followed by a pause of this many times its CPU time. */
+  private static final int PAUSE_FACTOR = 2;
+
+  /** After one that changed nothing, it is this long, unless the logged cost grows as below. */
+  private static final int IDLE_PAUSE_FACTOR = 50;
+
+  private static final double MIN_COST_GROWTH = 1.2;
+
+  /** The budget counts a base row as at least this large, but at most as the following multiple. */
+  private static final double MIN_ROW_BYTES = 220;
+
+  private static final double MAX_ROW_BYTES_FACTOR = 4;
+
+  /** Displacement frees capacity, so at least this share of it counts as free. */
+  private static final double MIN_FREE_SHARE = 1.0 / 8;
 
   /** The pause is at most this many times the threshold, and at most the following. */
   private static final int MAX_PAUSE_THRESHOLDS = 30;
@@ -58,13 +73,17 @@ final class Advisor {
   private static final Duration MAX_SEARCH_PAUSE = Duration.ofSeconds(30);
   private static final Duration REJECTION_PERIOD = Duration.ofHours(1);
 
+  private static final ThreadMXBean THREAD_CLOCKS = ManagementFactory.getThreadMXBean();
+
   private final CatalogClient catalog;
   private final TableSampler sampler;
   private final WorkloadLog log;
   private final Benefits benefits;
 
-  /** By table ID, when the next search for candidates may start. */
-  private final Cache<Long, Long> searchNanos =
+  /** When the next search may start, depending on the growth of {@code loggedNanos}. */
+  private record Pause(long minEndNanos, long maxEndNanos, double loggedNanos) {}
+
+  private final Cache<Long, Pause> pausesByTableId =
       Caffeine.newBuilder().expireAfterWrite(MAX_SEARCH_PAUSE).build();
 
   /**
@@ -83,25 +102,35 @@ final class Advisor {
   /** Drops or creates projections of one table, and returns whether it changed any. */
   boolean adviseTable(Table cachedTable) {
     long tableId = cachedTable.schema().id();
-    long startNanos = System.nanoTime();
-    if (startNanos - requireNonNullElse(searchNanos.getIfPresent(tableId), startNanos) < 0) {
+    double loggedNanos = log.sumNanos(tableId);
+    Pause pause = pausesByTableId.getIfPresent(tableId);
+    if (pause != null
+        && System.nanoTime()
+                - (loggedNanos > MIN_COST_GROWTH * pause.loggedNanos
+                    ? pause.minEndNanos
+                    : pause.maxEndNanos)
+            < 0) {
       return false;
     }
+    long startCpuNanos = THREAD_CLOCKS.getCurrentThreadCpuTime();
     boolean hasChanged = false;
     try {
       hasChanged =
           dropProjection(catalog.getCachedState(), cachedTable) || createProjections(cachedTable);
       return hasChanged;
     } finally {
-      long endNanos = System.nanoTime();
-      double maxPauseNanos =
-          MAX_PAUSE_THRESHOLDS * catalog.getCachedState().learning().getThresholdNanos();
-      searchNanos.put(
+      long cpuNanos = THREAD_CLOCKS.getCurrentThreadCpuTime() - startCpuNanos;
+      long maxNanos =
+          (long) (MAX_PAUSE_THRESHOLDS * catalog.getCachedState().learning().getThresholdNanos());
+      long minEndNanos = System.nanoTime() + Math.min(PAUSE_FACTOR * cpuNanos, maxNanos);
+      pausesByTableId.put(
           tableId,
-          endNanos
-              + (hasChanged
-                  ? 0
-                  : Math.min(IDLE_SEARCH_FACTOR * (endNanos - startNanos), (long) maxPauseNanos)));
+          new Pause(
+              minEndNanos,
+              hasChanged
+                  ? minEndNanos
+                  : System.nanoTime() + Math.min(IDLE_PAUSE_FACTOR * cpuNanos, maxNanos),
+              loggedNanos));
     }
   }
 
@@ -111,10 +140,16 @@ final class Advisor {
 
   /** Returns the bytes that one replica of the learned parts of {@code table} may take. */
   private static double computeBudget(CatalogState state, Table table, List<Footprint> footprints) {
+    PartSet base = table.getParts(Projection.BASE_ID);
+    double baseBytes = (double) CatalogState.countBytes(base.streamParts().toList());
+    // An index takes as many bytes per row in a narrow table as in a wide one.
     double budgetBytes =
         state.learning().budgetPercent()
             / 100.0
-            * CatalogState.countBytes(table.getParts(Projection.BASE_ID).streamParts().toList());
+            * Math.clamp(
+                MIN_ROW_BYTES * (double) base.getRowCount(),
+                baseBytes,
+                MAX_ROW_BYTES_FACTOR * baseBytes);
     double freeBytes = 0;
     for (StorageNodeInfo node : state.nodes().values()) {
       if (node.capacityBytes() == 0) {
@@ -175,16 +210,20 @@ final class Advisor {
         if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
           rejections.put(Template.of(table.schema(), learned.projection()), budgetBytes);
         }
-        applyChanges(List.of(createDrop(table, learned)));
-        LOGGER.info(
-            "Dropped {} of table {}, which was {}",
-            learned.projection().name(),
-            table.schema().name(),
-            isTooLarge ? "too large" : "unused");
+        applyDrop(table, learned, isTooLarge ? "too large" : "unused");
         return true;
       }
     }
     return false;
+  }
+
+  private void applyDrop(Table table, LearnedProjection learned, String reason) {
+    applyChanges(List.of(createDrop(table, learned)));
+    LOGGER.info(
+        "Dropped {} of table {}, which was {}",
+        learned.projection().name(),
+        table.schema().name(),
+        reason);
   }
 
   /** Dropping a projection that is tiny beside {@code excessBytes} would only lose its saving. */
@@ -210,20 +249,23 @@ final class Advisor {
   private boolean createProjections(Table cachedTable) {
     LearningSettings settings = catalog.getCachedState().learning();
     if (cachedTable.getParts(Projection.BASE_ID).getRowCount() < settings.getMinTableRows()
-        || log.createReport().listUsages(cachedTable.schema()).stream()
-                .mapToDouble(WorkloadLog.TemplateUsage::sumNanos)
-                .sum()
-            < settings.getThresholdNanos()) {
+        || log.sumNanos(cachedTable.schema().id()) < settings.getThresholdNanos()) {
       return false;
     }
-    boolean hasCreated = false;
-    for (Candidate candidate : listCandidates(cachedTable.schema().id())) {
-      hasCreated |= admitCandidate(candidate);
+    RollupSelector.Selection selection = selectProjections(cachedTable.schema().id());
+    benefits.setMarginalSavings(selection.savedNanosById());
+    LearnedProjection redundant = selection.redundant();
+    if (redundant != null) {
+      applyDrop(cachedTable, redundant, "redundant");
     }
-    return hasCreated;
+    boolean hasChanged = redundant != null;
+    for (Candidate candidate : selection.candidates()) {
+      hasChanged |= admitCandidate(candidate);
+    }
+    return hasChanged;
   }
 
-  private List<Candidate> listCandidates(long tableId) {
+  private RollupSelector.Selection selectProjections(long tableId) {
     try (CatalogLease lease = catalog.readState()) {
       CatalogState state = lease.getState();
       Table table = state.getTable(tableId);
@@ -239,22 +281,37 @@ final class Advisor {
       Function<Collection<Expression>, RowSample> sampleExpressions =
           expressions -> sampler.sampleExpressions(state, table, expressions);
       List<WorkloadLog.TemplateUsage> usages = log.createReport().listUsages(table.schema());
-      long unbuiltCount =
-          footprints.stream()
-              .filter(footprint -> !footprint.learned().isBanned() && !footprint.isBuilt())
-              .count();
-      List<Candidate> candidates =
-          new ArrayList<>(
-              RollupSelector.selectRollups(
-                  table,
-                  appraiser,
-                  sampleExpressions,
-                  usages,
-                  MAX_UNBUILT_COUNT - (int) unbuiltCount));
+      RollupSelector.Selection rollups =
+          RollupSelector.selectRollups(
+              table,
+              appraiser,
+              sampleExpressions,
+              usages,
+              computeCapacity(footprints, budgetBytes));
+      List<Candidate> candidates = new ArrayList<>(rollups.candidates());
       candidates.addAll(
           new IndexSelector(table, appraiser, sampleExpressions).selectIndexes(usages));
-      return candidates;
+      return new RollupSelector.Selection(
+          candidates, rollups.savedNanosById(), rollups.redundant());
     }
+  }
+
+  private RollupSelector.Capacity computeCapacity(List<Footprint> footprints, double budgetBytes) {
+    List<Footprint> active =
+        footprints.stream().filter(footprint -> !footprint.learned().isBanned()).toList();
+    return new RollupSelector.Capacity(
+        MAX_UNBUILT_COUNT
+            - (int)
+                active.stream()
+                    .filter(footprint ->
+                        footprint.learned().projection() instanceof Projection.Rollup
+                            && !footprint.isBuilt())
+                    .count(),
+        Math.max(
+            MIN_FREE_SHARE * budgetBytes,
+            budgetBytes - active.stream().mapToDouble(benefits::predictBytes).sum()),
+        Math.max(
+            (int) (MIN_FREE_SHARE * MAX_PROJECTION_COUNT), MAX_PROJECTION_COUNT - active.size()));
   }
 
   /** A budget that has doubled ends a rejection. */
@@ -309,7 +366,14 @@ final class Advisor {
         benefits.setCredit(
             learned.id(),
             candidate.savedNanos(),
-            candidate.byteCount() + (extended == null ? 0 : footprint.byteCount()));
+            candidate.byteCount() + (extended == null ? 0 : footprint.byteCount()),
+            candidate.buildNanos()
+                / Math.max(
+                    1,
+                    RowCounts.of(table)
+                        .countRows(
+                            extended == null ? 0 : AgeClasses.countClasses(extended),
+                            candidate.classCount())));
         // The definition can have literals of a query, so it stays out of the log.
         LOGGER.info(
             "Chose {} of table {} for {} days, in place of {} others: about {} bytes and {} CPU ms, to save {} CPU ms",

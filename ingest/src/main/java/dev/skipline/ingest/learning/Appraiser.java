@@ -9,13 +9,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a projection pays, and for how many days.
  *
+ * @param thresholdNanos the least saving of a candidate
  * @param maxBytes the greatest size of one candidate
  * @param isRejected tells the templates whose projection has proved too large or useless
+ * @param byteNanos the saving that a byte must bring, since other projections could use it
  */
 record Appraiser(
-    RowCounts rowCounts, double thresholdNanos, double maxBytes, Predicate<Template> isRejected) {
+    RowCounts rowCounts,
+    double thresholdNanos,
+    double maxBytes,
+    Predicate<Template> isRejected,
+    double byteNanos) {
+  Appraiser(
+      RowCounts rowCounts, double thresholdNanos, double maxBytes, Predicate<Template> isRejected) {
+    this(rowCounts, thresholdNanos, maxBytes, isRejected, 0);
+  }
+
   /** What a projection costs and what its queries have cost, per base row. */
   record RowCosts(double byteCount, double buildNanos, double baseNanos) {}
+
+  Appraiser withPrices(double newByteNanos, double entryNanos) {
+    return new Appraiser(
+        rowCounts, Math.max(thresholdNanos, entryNanos), maxBytes, isRejected, newByteNanos);
+  }
+
+  /** Returns the saving that justifies a projection. */
+  double computePrice(double buildNanos, double byteCount) {
+    return LearningCosts.MIN_REPAID_SHARE * buildNanos + byteNanos * byteCount;
+  }
+
+  double computeSurplus(Candidate candidate) {
+    return candidate.savedNanos() - computePrice(candidate.buildNanos(), candidate.byteCount());
+  }
 
   /**
    * Returns the extent with the greatest surplus, or null if none repays enough of its build.
@@ -45,7 +70,7 @@ record Appraiser(
       if (rowCount > 0
           && sumNanos >= thresholdNanos
           && candidate.byteCount() <= maxBytes
-          && candidate.getSurplusNanos() > (best == null ? 0 : best.getSurplusNanos())) {
+          && computeSurplus(candidate) > (best == null ? 0 : computeSurplus(best))) {
         best = candidate;
       }
     }

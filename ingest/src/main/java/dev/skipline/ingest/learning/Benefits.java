@@ -19,10 +19,14 @@ final class Benefits {
    *
    * @param weight decays from 1
    */
-  private record Credit(double savedNanos, double byteCount, double weight) {}
+  private record Credit(double savedNanos, double byteCount, double buildRowNanos, double weight) {}
 
   private final WorkloadLog log;
   private final Map<Integer, Credit> credits = new ConcurrentHashMap<>();
+
+  /** By rollup ID, what the logged queries would cost more without it, at the last search. */
+  private final Map<Integer, Double> marginalSavings = new ConcurrentHashMap<>();
+
   private volatile double thresholdNanos;
   private long decayNanos = System.nanoTime();
 
@@ -40,25 +44,39 @@ final class Benefits {
     decayNanos = nowNanos;
     thresholdNanos = state.learning().getThresholdNanos();
     log.decayUsage(factor);
-    credits.replaceAll(
-        (_, credit) -> new Credit(credit.savedNanos, credit.byteCount, factor * credit.weight));
+    credits.replaceAll((_, credit) ->
+        new Credit(
+            credit.savedNanos, credit.byteCount, credit.buildRowNanos, factor * credit.weight));
     credits
         .keySet()
         .removeIf(id -> state.tables().values().stream().noneMatch(table -> table.isLearned(id)));
+    marginalSavings.keySet().retainAll(credits.keySet());
+    marginalSavings.replaceAll((_, nanos) -> factor * nanos);
   }
 
-  void setCredit(int projectionId, double savedNanos, double byteCount) {
-    credits.put(projectionId, new Credit(savedNanos, byteCount, 1));
+  void setCredit(int projectionId, double savedNanos, double byteCount, double buildRowNanos) {
+    credits.put(projectionId, new Credit(savedNanos, byteCount, buildRowNanos, 1));
+    marginalSavings.remove(projectionId);
+  }
+
+  void setMarginalSavings(Map<Integer, Double> nanosById) {
+    marginalSavings.putAll(nanosById);
   }
 
   /** A projection of an earlier term gets a credit too, so a new leader drops none at once. */
   private Credit getCredit(LearnedProjection learned) {
-    return credits.computeIfAbsent(learned.id(), _ -> new Credit(thresholdNanos, 0, 1));
+    return credits.computeIfAbsent(learned.id(), _ -> new Credit(thresholdNanos, 0, 0, 1));
   }
 
   double getSavedNanos(LearnedProjection learned) {
     Credit credit = getCredit(learned);
-    return log.getUsage(learned.id()).savedNanos() + credit.weight * credit.savedNanos;
+    return marginalSavings.getOrDefault(
+        learned.id(), log.getUsage(learned.id()).savedNanos() + credit.weight * credit.savedNanos);
+  }
+
+  /** Returns the predicted CPU time of building per base row; 0 after a change of the leader. */
+  double predictBuildNanos(LearnedProjection learned) {
+    return getCredit(learned).buildRowNanos;
   }
 
   /** Returns its size, or while it is being built the greater of that and the predicted one. */

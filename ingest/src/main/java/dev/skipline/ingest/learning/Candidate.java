@@ -22,11 +22,6 @@ record Candidate(
     double buildNanos,
     double savedNanos,
     double baseRowNanos) {
-  /** Returns the saving beyond what justifies the build. */
-  double getSurplusNanos() {
-    return savedNanos - LearningCosts.MIN_REPAID_SHARE * buildNanos;
-  }
-
   int getDayCount() {
     return AgeClasses.DAY_COUNTS.get(classCount - 1);
   }

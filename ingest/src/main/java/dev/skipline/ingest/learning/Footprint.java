@@ -46,11 +46,10 @@ record Footprint(
     return 10 * coveredRowCount >= 9 * expectedRowCount;
   }
 
-  /**
-   * Returns its rows per base row. The newest day alone is often too short to tell, so 0 until
-   * built.
-   */
+  /** Returns its rows per base row, or 0 while it covers too few of them to tell. */
   double getGroupShare() {
-    return isBuilt() ? (double) rowCount / Math.max(1, coveredRowCount) : 0;
+    return 3 * coveredRowCount >= expectedRowCount
+        ? (double) rowCount / Math.max(1, coveredRowCount)
+        : 0;
   }
 }

@@ -1,5 +1,7 @@
 package dev.skipline.ingest.learning;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.catalog.CatalogClient;
@@ -49,6 +51,15 @@ final class LearnedBuilder {
 
   /** One commit costs each storage node about this much CPU time. */
   private static final double STEP_NANOS_PER_NODE = 2e9;
+
+  /** A step may use this many times its predicted CPU time on a node, plus the following. */
+  private static final int CPU_LIMIT_FACTOR = 10;
+
+  /** Covers compilation and the fixed costs of small tasks. */
+  private static final double MIN_CPU_LIMIT_NANOS = 5e9;
+
+  /** One node may get this many times its even share of a step. */
+  private static final double MAX_IMBALANCE = 4;
 
   /** Small loads are collected for this long, so that each does not get a part of every rollup. */
   private static final Duration SMALL_BUILD_INTERVAL = Duration.ofSeconds(30);
@@ -204,7 +215,7 @@ final class LearnedBuilder {
   }
 
   /** Returns what one projection lacks, newest day first. */
-  private static List<Task> listTasks(CatalogState state, Table table, Footprint footprint) {
+  private List<Task> listTasks(CatalogState state, Table table, Footprint footprint) {
     LearnedProjection learned = footprint.learned();
     if (learned.isBanned()
         || (learned.projection() instanceof Projection.Rollup rollup && rollup.isOutdated())) {
@@ -213,10 +224,9 @@ final class LearnedBuilder {
     double rowNanos =
         Template.of(table.schema(), learned.projection()) instanceof GroupTemplate template
             ? LearningCosts.estimateBuildNanos(
-                template,
-                (double) footprint.rowCount() / Math.max(1, footprint.coveredRowCount()),
-                _ -> 1)
+                template, (double) footprint.rowCount() / Math.max(1, footprint.coveredRowCount()))
             : LearningCosts.INDEX_BUILD_NANOS;
+    double predictedNanos = Math.max(rowNanos, benefits.predictBuildNanos(learned));
     AgeClasses ages = new AgeClasses(table);
     Set<Long> reservedLoads = state.collectReservedLoads();
     List<Task> tasks = new ArrayList<>();
@@ -237,7 +247,7 @@ final class LearnedBuilder {
                       sources,
                       loadNumbers,
                       rowCount,
-                      rowNanos * rowCount));
+                      predictedNanos * rowCount));
             }
           }
         });
@@ -256,6 +266,7 @@ final class LearnedBuilder {
     CompletableFuture<Boolean> stepEnd = new CompletableFuture<>();
     Thread.startVirtualThread(() -> watchStep(tableId, tasks, stepContext, stepEnd));
     try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
+      job.setCpuLimit(computeCpuLimit(state, table, tasks));
       List<Part> parts = plan.buildParts(job, state, stepContext);
       // A projection that was dropped or banned meanwhile must not fail the others.
       Predicate<Part> isAccepted = part -> acceptsParts(tableId, part.projectionId());
@@ -276,7 +287,11 @@ final class LearnedBuilder {
           tasks.stream().mapToLong(Task::rowCount).sum(),
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (RuntimeException failure) {
-      if (SqlException.from(failure).getState() != SqlState.SERIALIZATION_FAILURE) {
+      SqlState reason = SqlException.from(failure).getState();
+      if (reason == SqlState.CONFIGURATION_LIMIT_EXCEEDED
+          && tasks.stream().map(task -> task.target.projectionId).distinct().count() == 1) {
+        banProjection(tableId, tasks.getFirst().target.projectionId, reason);
+      } else if (reason != SqlState.SERIALIZATION_FAILURE) {
         tasks.forEach(task -> recordFailure(task.target));
       }
       throw failure;
@@ -285,15 +300,31 @@ final class LearnedBuilder {
     }
     tasks.forEach(task -> failures.invalidate(task.target));
     recentBuilds.put(tableId, true);
-    // The message can have a value of a row, so the catalog keeps only the SQLSTATE.
     plan.getRollupErrors()
-        .forEach((projectionId, error) ->
-            catalog.changeSchema(
-                new SchemaChange.AlterLearnedProjection(
-                    tableId,
-                    projectionId,
-                    LearnedProjection.Mode.BANNED,
-                    error.state().getCode())));
+        .forEach((projectionId, error) -> banProjection(tableId, projectionId, error.state()));
+  }
+
+  /**
+   * Returns the CPU time that {@code tasks} may use on one node. A sample can miss the rows for
+   * which an expression is costly, and predict far too few groups.
+   */
+  private static long computeCpuLimit(CatalogState state, Table table, List<Task> tasks) {
+    double nanos = 0;
+    for (Task task : tasks) {
+      LearnedProjection learned = table.findLearnedProjection(task.target.projectionId);
+      nanos += task.cpuNanos + task.rowCount * requireNonNull(learned).baseRowNanos();
+    }
+    long liveCount = state.nodes().values().stream().filter(StorageNodeInfo::isLive).count();
+    return (long)
+        (MIN_CPU_LIMIT_NANOS
+            + CPU_LIMIT_FACTOR * nanos * Math.min(1, MAX_IMBALANCE / (double) liveCount));
+  }
+
+  /** The message of an error can have a value of a row, so the catalog keeps only the SQLSTATE. */
+  private void banProjection(long tableId, int projectionId, SqlState reason) {
+    catalog.changeSchema(
+        new SchemaChange.AlterLearnedProjection(
+            tableId, projectionId, LearnedProjection.Mode.BANNED, reason.getCode()));
   }
 
   private boolean acceptsParts(long tableId, int projectionId) {
@@ -303,10 +334,7 @@ final class LearnedBuilder {
     return state.isLearning() && learned != null && !learned.isBanned();
   }
 
-  /**
-   * Cancels a step once a target accepts no parts, or the term ends. An expression can be far
-   * costlier on the rows that its queries filter out, so a step can take any time.
-   */
+  /** Cancels a step once a target accepts no parts, or the term ends. */
   private void watchStep(
       long tableId, List<Task> tasks, QueryContext stepContext, CompletableFuture<Boolean> end) {
     try {

@@ -10,6 +10,7 @@ import dev.skipline.planner.access.workload.GroupTemplate;
 import dev.skipline.planner.access.workload.LookupTemplate;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Predicts the size of learned projections, and the CPU time of building and reading them, per row
@@ -25,12 +26,16 @@ final class LearningCosts {
 
   static final double INDEX_BUILD_NANOS = 400;
 
+  /** What a cheap expression takes per row in the small blocks of a sample. */
+  static final double SAMPLE_OVERHEAD_NANOS = 100;
+
   // Building a rollup, per base row and then per stored row or value.
   private static final double SCAN_NANOS = 3;
   private static final double KEY_NANOS = 2;
   private static final double AGGREGATE_NANOS = 1.5;
   private static final double COLLECTION_NANOS = 20;
-  private static final double GROUP_BUILD_NANOS = 1500;
+  private static final double GROUP_BUILD_NANOS = 1000;
+  private static final double COLUMN_BUILD_NANOS = 100;
   private static final double ENTRY_BUILD_NANOS = 60;
 
   // Reading a rollup: relative to a base row of the same query, and then in addition.
@@ -50,8 +55,8 @@ final class LearningCosts {
     return !AggregateStates.isCompact(call);
   }
 
-  static boolean collectsValues(GroupTemplate template) {
-    return template.aggregates().stream().anyMatch(LearningCosts::collectsValues);
+  static boolean hasLargeState(AggregateCall call) {
+    return collectsValues(call) || isSketch(call);
   }
 
   static Expression getCollectedValue(AggregateCall call) {
@@ -60,6 +65,18 @@ final class LearningCosts {
 
   private static boolean isSketch(AggregateCall call) {
     return AggregateStates.countSketches(List.of(call)) > 0;
+  }
+
+  /** Returns the aggregates' arguments and filters that are more than a column or a constant. */
+  static Stream<Expression> streamComputedInputs(GroupTemplate template) {
+    return template.aggregates().stream()
+        .flatMap(call -> Stream.concat(call.arguments().stream(), Stream.of(call.filter())))
+        .filter(Expression.Call.class::isInstance);
+  }
+
+  static boolean hasExpressions(GroupTemplate template) {
+    return Stream.concat(template.keys().stream(), streamComputedInputs(template))
+        .anyMatch(Expression.Call.class::isInstance);
   }
 
   /** Whether a key or aggregate can raise an error for some row. */
@@ -72,59 +89,62 @@ final class LearningCosts {
                     || call.arguments().stream().anyMatch(FunctionProperties::canFail));
   }
 
-  static double estimateBuildNanos(
-      GroupTemplate template, double groupShare, ToDoubleFunction<AggregateCall> getEntryShare) {
-    double nanos = SCAN_NANOS + KEY_NANOS * template.keys().size() + GROUP_BUILD_NANOS * groupShare;
-    for (AggregateCall call : template.aggregates()) {
-      if (collectsValues(call)) {
-        nanos += COLLECTION_NANOS + ENTRY_BUILD_NANOS * getEntryShare.applyAsDouble(call);
-      } else {
-        nanos +=
-            isSketch(call)
-                ? COLLECTION_NANOS + 10 * GROUP_BUILD_NANOS * groupShare
-                : AGGREGATE_NANOS;
-      }
+  static double estimateKeyNanos(int keyCount, double groupShare) {
+    return SCAN_NANOS
+        + KEY_NANOS * keyCount
+        + groupShare * (GROUP_BUILD_NANOS + COLUMN_BUILD_NANOS * keyCount);
+  }
+
+  static double estimateStateNanos(
+      AggregateCall call, double groupShare, ToDoubleFunction<AggregateCall> getEntryShare) {
+    if (collectsValues(call)) {
+      return COLLECTION_NANOS + ENTRY_BUILD_NANOS * getEntryShare.applyAsDouble(call);
     }
-    return nanos;
+    return isSketch(call)
+        ? COLLECTION_NANOS + 10 * GROUP_BUILD_NANOS * groupShare
+        : AGGREGATE_NANOS + COLUMN_BUILD_NANOS * groupShare;
+  }
+
+  /** Assumes that every value of a set or histogram is stored, and that expressions are cheap. */
+  static double estimateBuildNanos(GroupTemplate template, double groupShare) {
+    return estimateKeyNanos(template.keys().size(), groupShare)
+        + template.aggregates().stream()
+            .mapToDouble(call -> estimateStateNanos(call, groupShare, _ -> 1))
+            .sum();
   }
 
   /** Returns the share of a query's cost on the base layout that remains with a rollup. */
   static double estimateReadShare(
-      GroupTemplate query,
+      List<AggregateCall> largeAggregates,
       double baseRowNanos,
       double groupShare,
       ToDoubleFunction<AggregateCall> getEntryShare) {
     double share = groupShare * (GROUP_READ_FACTOR + GROUP_READ_NANOS / baseRowNanos);
-    for (AggregateCall call : query.aggregates()) {
-      if (collectsValues(call)) {
-        share +=
-            groupShare * COLLECTION_READ_NANOS / baseRowNanos
-                + ENTRY_READ_FACTOR * getEntryShare.applyAsDouble(call);
-      } else if (isSketch(call)) {
-        share += groupShare * SKETCH_READ_NANOS / baseRowNanos;
-      }
+    for (AggregateCall call : largeAggregates) {
+      share +=
+          isSketch(call)
+              ? groupShare * SKETCH_READ_NANOS / baseRowNanos
+              : groupShare * COLLECTION_READ_NANOS / baseRowNanos
+                  + ENTRY_READ_FACTOR * getEntryShare.applyAsDouble(call);
     }
     return share;
   }
 
-  static double estimateBytes(
-      GroupTemplate template, double groupShare, ToDoubleFunction<AggregateCall> getEntryShare) {
-    double byteCount = groupShare * KEY_BYTES * (1 + template.keys().size());
-    for (AggregateCall call : template.aggregates()) {
-      if (collectsValues(call)) {
-        byteCount +=
-            getEntryShare.applyAsDouble(call) * estimateValueBytes(getCollectedValue(call).type());
-      } else {
-        byteCount +=
-            groupShare
-                * (isSketch(call)
-                    ? SKETCH_BYTES
-                    : AggregateStates.getStateTypes(call).stream()
-                        .mapToDouble(LearningCosts::estimateValueBytes)
-                        .sum());
-      }
+  static double estimateKeyBytes(int keyCount, double groupShare) {
+    return groupShare * KEY_BYTES * (1 + keyCount);
+  }
+
+  static double estimateStateBytes(
+      AggregateCall call, double groupShare, ToDoubleFunction<AggregateCall> getEntryShare) {
+    if (collectsValues(call)) {
+      return getEntryShare.applyAsDouble(call) * estimateValueBytes(getCollectedValue(call).type());
     }
-    return byteCount;
+    return groupShare
+        * (isSketch(call)
+            ? SKETCH_BYTES
+            : AggregateStates.getStateTypes(call).stream()
+                .mapToDouble(LearningCosts::estimateValueBytes)
+                .sum());
   }
 
   /** An index also stores the time, the cluster key and the load number. */

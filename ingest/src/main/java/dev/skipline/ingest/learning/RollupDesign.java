@@ -1,72 +1,62 @@
 package dev.skipline.ingest.learning;
 
-import com.google.common.base.Suppliers;
 import dev.skipline.core.expression.AggregateCall;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expressions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.RollupMatcher;
 import dev.skipline.planner.access.workload.GroupTemplate;
 import dev.skipline.storage.part.Table;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.IntPredicate;
 
-/** An existing or possible rollup, with its predicted costs per base row. */
+/** An existing or possible rollup, and the demands that the planner would answer from it. */
 final class RollupDesign {
+  /** Remembers which items a predicate accepts. */
+  private record ItemTest(IntPredicate predicate, BitSet tested, BitSet rejected) {
+    ItemTest(IntPredicate predicate) {
+      this(predicate, new BitSet(), new BitSet());
+    }
+
+    boolean acceptsAll(BitSet items) {
+      for (int item = items.nextSetBit(0);
+          item >= 0 && !items.intersects(rejected);
+          item = items.nextSetBit(item + 1)) {
+        if (!tested.get(item)) {
+          tested.set(item);
+          rejected.set(item, !predicate.test(item));
+        }
+      }
+      return !items.intersects(rejected);
+    }
+  }
+
   final GroupTemplate template;
+  final RollupGrain grain;
+  private final RollupMatcher matcher;
+  private final ItemTest keyTest;
+  private final ItemTest aggregateTest;
 
-  /** Its rows per base row. */
-  final double groupShare;
-
-  private final RowSample sample;
-  private final Supplier<RollupMatcher> matcher;
-  private final Set<Expression.ColumnReference> keyColumns;
-  private final Map<Demand, Boolean> servedDemands = new HashMap<>();
-
-  RollupDesign(GroupTemplate template, double groupShare, Table table, RowSample sample) {
+  RollupDesign(GroupTemplate template, RollupGrain grain, Table table, DemandItems items) {
     this.template = template;
-    this.groupShare = groupShare;
-    this.sample = sample;
-    matcher = Suppliers.memoize(() -> template.createMatcher(table));
-    keyColumns = Expressions.collectColumns(template.keys(), List.of());
+    this.grain = grain;
+    matcher = template.createMatcher(table);
+    keyTest = new ItemTest(item -> matcher.rewriteExpression(items.keys.get(item)) != null);
+    aggregateTest = new ItemTest(item -> hasState(items.aggregates.get(item)));
+  }
+
+  private boolean hasState(AggregateCall call) {
+    return matcher.rewriteGroups(new ScanOutput.Groups(List.of(), List.of(call))) != null;
   }
 
   boolean canServe(Demand demand) {
     return template.bucketMicros() <= demand.template.bucketMicros()
-        && keyColumns.containsAll(demand.keyColumns)
-        && servedDemands.computeIfAbsent(
-            demand,
-            _ ->
-                matcher
-                        .get()
-                        .rewriteGroups(
-                            new ScanOutput.Groups(
-                                demand.template.keys(), demand.template.aggregates()))
-                    != null);
+        && keyTest.acceptsAll(demand.keys)
+        && aggregateTest.acceptsAll(demand.aggregates);
   }
 
-  /** Returns the share of the base cost of {@code demand} that remains with this rollup. */
-  double estimateReadShare(Demand demand) {
-    return LearningCosts.estimateReadShare(
-        demand.template, demand.usage.getRowNanos(), groupShare, this::estimateEntryShare);
-  }
-
-  double estimateBuildNanos() {
-    return LearningCosts.estimateBuildNanos(template, groupShare, this::estimateEntryShare);
-  }
-
-  double estimateBytes() {
-    return LearningCosts.estimateBytes(template, groupShare, this::estimateEntryShare);
-  }
-
-  private double estimateEntryShare(AggregateCall call) {
-    List<Expression> values = new ArrayList<>(template.keys());
-    values.add(LearningCosts.getCollectedValue(call));
-    values.removeIf(value -> !sample.hasValues(value));
-    return sample.estimateGroupShare(values, template.bucketMicros());
+  /** Whether it can answer every query that a rollup of {@code other} can. */
+  boolean canReplace(GroupTemplate other) {
+    return template.bucketMicros() <= other.bucketMicros()
+        && matcher.rewriteGroups(new ScanOutput.Groups(other.keys(), other.aggregates())) != null;
   }
 }

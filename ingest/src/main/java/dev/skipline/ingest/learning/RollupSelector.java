@@ -1,10 +1,10 @@
 package dev.skipline.ingest.learning;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.planner.access.Coarsening;
 import dev.skipline.planner.access.workload.AgeClasses;
@@ -12,313 +12,358 @@ import dev.skipline.planner.access.workload.GroupTemplate;
 import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes narrow rollups for the templates that have cost the most CPU time. One takes in other
- * templates only while it stays tiny and each of them pays for what it adds. See
- * journal/rollup-selection.md.
+ * Proposes the rollups that would have saved the logged queries the most beyond their price, given
+ * those that exist. See journal/rollup-selection.md.
  */
 final class RollupSelector {
-  /** The most rows per base row of any rollup, and of one that grows by another template's keys. */
-  private static final double MAX_GROUP_SHARE = 1.0 / 32;
-
-  private static final double TINY_GROUP_SHARE = 1.0 / 256;
-
-  /** A key that adds less than this share of rows is free, as one that follows from the others. */
-  private static final double MAX_FREE_GROWTH = 0.1;
-
-  /** Bounds of one search. */
-  private static final int MAX_DEMAND_COUNT = 1024;
-
-  private static final int MAX_SEED_COUNT = 24;
-  private static final int MAX_MERGED_DEMAND_COUNT = 128;
   static final int MAX_SAMPLED_EXPRESSIONS = 128;
+
+  /** The demands from which a search grows rollups before its first choice, and each later one. */
+  private static final int FIRST_SEED_COUNT = 8;
+
+  private static final int LATER_SEED_COUNT = 2;
+
+  /**
+   * Taking all the free bytes, or all the free entries, would cost a rollup this share of the CPU
+   * time that rollups could still save.
+   */
+  private static final double SCARCITY_FACTOR = 0.1;
+
+  /** A rollup that costs more than this many scans needs more queries than one session sends. */
+  private static final int MAX_SESSION_SCAN_COUNT = 3;
+
+  /** What is left for further rollups. */
+  record Capacity(int buildCount, double byteCount, int entryCount) {}
+
+  /**
+   * The result of a search.
+   *
+   * @param candidates each with its saving beyond the earlier ones
+   * @param savedNanosById what the logged queries would cost more without each existing rollup
+   * @param redundant a rollup whose queries another one serves nearly as cheaply
+   */
+  record Selection(
+      List<Candidate> candidates,
+      Map<Integer, Double> savedNanosById,
+      @Nullable LearnedProjection redundant) {}
 
   private record Option(RollupDesign design, @Nullable LearnedProjection extended) {}
 
-  private final Table table;
-  private final Appraiser appraiser;
-  private final RowSample sample;
-  private final List<Demand> demands = new ArrayList<>();
-  private final List<Option> existingRollups = new ArrayList<>();
+  private record Existing(RollupDesign design, Footprint footprint) {}
 
-  private RollupSelector(Table table, Appraiser appraiser, RowSample sample) {
-    this.table = table;
-    this.appraiser = appraiser;
-    this.sample = sample;
+  /** Demands that are equal in this grow into the same rollups. */
+  private record SeedKind(BitSet keys, long bucketMicros, List<AggregateCall> ownAggregates) {
+    static SeedKind of(Demand demand) {
+      return new SeedKind(
+          demand.keys,
+          demand.template.bucketMicros(),
+          demand.canFail ? demand.template.aggregates() : demand.largeAggregates);
+    }
   }
 
-  /** Returns up to {@code count} candidates, each with its saving beyond the earlier ones. */
-  static List<Candidate> selectRollups(
+  private final Table table;
+  private final RowSample sample;
+  private final DemandItems items = new DemandItems();
+  private final List<Demand> demands = new ArrayList<>();
+  private final List<Existing> existingRollups = new ArrayList<>();
+  private final List<RollupGrain> knownGrains = new ArrayList<>();
+  private final Set<SeedKind> triedSeeds = new HashSet<>();
+  private final Random random;
+
+  private RollupSelector(Table table, RowSample sample, Collection<TemplateUsage> usages) {
+    this.table = table;
+    this.sample = sample;
+    for (TemplateUsage usage : usages) {
+      if (streamComputedInputs(usage).allMatch(sample::hasValues)) {
+        demands.add(new Demand(usage, items));
+      }
+    }
+    random = new Random((long) usages.stream().mapToDouble(TemplateUsage::sumNanos).sum());
+  }
+
+  static Selection selectRollups(
       Table table,
       Appraiser appraiser,
       Function<Collection<Expression>, RowSample> sampler,
       List<TemplateUsage> usages,
-      int count) {
+      Capacity capacity) {
     List<TemplateUsage> costliest =
         usages.stream()
             .filter(usage -> usage.template() instanceof GroupTemplate)
             .sorted(Comparator.comparingDouble(TemplateUsage::sumNanos).reversed())
-            .limit(MAX_DEMAND_COUNT)
             .toList();
-    if (count <= 0
+    if (capacity.buildCount <= 0
         || costliest.stream().mapToDouble(TemplateUsage::sumNanos).sum()
             < appraiser.thresholdNanos()) {
-      return List.of();
+      return new Selection(List.of(), Map.of(), null);
     }
     KeyGeneralizer generalizer = new KeyGeneralizer(costliest);
-    RowSample sample =
-        sampler.apply(
-            generalizer.listExpressions().stream().limit(MAX_SAMPLED_EXPRESSIONS).toList());
-    RollupSelector selector = new RollupSelector(table, appraiser, sample);
-    generalizer.generalizeUsages(sample).forEach(usage -> selector.demands.add(new Demand(usage)));
-    selector.addExistingRollups();
-    return selector.selectCandidates(count);
+    RowSample sample = sampler.apply(listSampledExpressions(table, generalizer, costliest));
+    return new RollupSelector(table, sample, generalizer.generalizeUsages(sample))
+        .selectCandidates(appraiser, capacity);
   }
 
-  private void addExistingRollups() {
-    for (Footprint footprint : Footprint.listFootprints(table, appraiser.rowCounts())) {
-      LearnedProjection learned = footprint.learned();
-      if (learned.projection() instanceof Projection.Rollup rollup) {
-        RollupDesign design =
-            new RollupDesign(
-                GroupTemplate.of(table.schema(), rollup), footprint.getGroupShare(), table, sample);
-        if (learned.isBanned()) {
-          // Otherwise the queries would get a rollup with another bucket.
-          RollupDesign finest =
-              new RollupDesign(
-                  design.template.withBucket(GroupTemplate.MIN_BUCKET_MICROS), 0, table, sample);
-          boolean hasFailed =
-              learned.buildError() != null && LearningCosts.canFail(design.template);
-          demands.removeIf(demand ->
-              finest.canServe(demand) && (!hasFailed || LearningCosts.canFail(demand.template)));
-        } else {
-          addRollup(design, AgeClasses.countClasses(learned));
-          if (footprint.isBuilt()) {
-            existingRollups.add(new Option(design, learned));
-          }
-        }
+  private static Set<Expression> listSampledExpressions(
+      Table table, KeyGeneralizer generalizer, List<TemplateUsage> usages) {
+    Set<Expression> expressions = new LinkedHashSet<>(listClusterKeys(table));
+    generalizer.listExpressions().stream().limit(MAX_SAMPLED_EXPRESSIONS).forEach(expressions::add);
+    usages.stream()
+        .flatMap(RollupSelector::streamComputedInputs)
+        .distinct()
+        .limit(MAX_SAMPLED_EXPRESSIONS / 2)
+        .forEach(expressions::add);
+    return expressions;
+  }
+
+  /** A query evaluates these only for the rows that pass its filter, and a build for all. */
+  private static Stream<Expression> streamComputedInputs(TemplateUsage usage) {
+    return LearningCosts.streamComputedInputs(KeyGeneralizer.getTemplate(usage));
+  }
+
+  private static List<Expression> listClusterKeys(Table table) {
+    return table.schema().clusterColumnIds().stream()
+        .limit(1)
+        .<Expression>map(id -> table.schema().getColumn(id).toReference())
+        .toList();
+  }
+
+  private Selection selectCandidates(Appraiser unpriced, Capacity capacity) {
+    Footprint.listFootprints(table, unpriced.rowCounts()).forEach(this::addExistingRollup);
+    Map<Integer, Double> savedNanosById = new HashMap<>();
+    existingRollups.forEach(existing -> savedNanosById.put(existing.footprint.learned().id(), 0.0));
+    demands.forEach(demand -> demand.addMarginalSavings(savedNanosById));
+    demands.removeIf(demand -> computeBestSaving(demand) == 0);
+    double scarcityNanos =
+        SCARCITY_FACTOR * demands.stream().mapToDouble(this::computeBestSaving).sum();
+    Appraiser appraiser =
+        unpriced.withPrices(
+            scarcityNanos / Math.max(1, capacity.byteCount), scarcityNanos / capacity.entryCount);
+    List<Option> options = new ArrayList<>();
+    for (Existing existing : existingRollups) {
+      if (existing.footprint.isBuilt()) {
+        options.add(new Option(existing.design, existing.footprint.learned()));
       }
+    }
+    List<Candidate> selected = new ArrayList<>();
+    while (selected.size() < capacity.buildCount) {
+      for (Demand seed : drawSeeds(selected.isEmpty() ? FIRST_SEED_COUNT : LATER_SEED_COUNT)) {
+        options.addAll(growOptions(seed, appraiser));
+      }
+      Candidate best = takeBestOption(options, appraiser);
+      if (best == null) {
+        break;
+      }
+      selected.add(best);
+    }
+    return new Selection(selected, savedNanosById, findRedundant(savedNanosById, appraiser));
+  }
+
+  private void addExistingRollup(Footprint footprint) {
+    LearnedProjection learned = footprint.learned();
+    if (!(learned.projection() instanceof Projection.Rollup rollup)) {
+      return;
+    }
+    GroupTemplate template = GroupTemplate.of(table.schema(), rollup);
+    double groupShare = footprint.getGroupShare();
+    if (groupShare == 0 && template.keys().stream().allMatch(sample::hasValues)) {
+      groupShare = sample.estimateGroupShare(template.keys(), template.bucketMicros());
+    }
+    RollupGrain grain =
+        new RollupGrain(template.keys(), template.bucketMicros(), groupShare, sample);
+    if (learned.buildError() != null && !LearningCosts.hasExpressions(template)) {
+      // Plain columns exceed the limits of a build only if they have far too many groups.
+      knownGrains.add(new RollupGrain(template.keys(), template.bucketMicros(), 1, sample));
+    } else if (learned.isBanned()) {
+      // Otherwise the queries would get a rollup with another bucket.
+      RollupDesign finest =
+          new RollupDesign(
+              template.withBucket(GroupTemplate.MIN_BUCKET_MICROS), grain, table, items);
+      demands.removeIf(demand ->
+          finest.canServe(demand)
+              && (learned.buildError() == null || LearningCosts.hasExpressions(demand.template)));
+    } else {
+      RollupDesign design = new RollupDesign(template, grain, table, items);
+      addRollup(learned.id(), design, AgeClasses.countClasses(learned));
+      existingRollups.add(new Existing(design, footprint));
+      knownGrains.add(grain);
     }
   }
 
-  private void addRollup(RollupDesign design, int classCount) {
+  private void addRollup(int id, RollupDesign design, int classCount) {
     for (Demand demand : demands) {
       if (design.canServe(demand)) {
         demand.addRollup(
-            classCount, design.template.bucketMicros(), design.estimateReadShare(demand));
+            id, classCount, design.grain.bucketMicros, design.grain.estimateReadShare(demand));
       }
     }
   }
 
-  private List<Candidate> selectCandidates(int count) {
-    demands.removeIf(demand -> !isServable(demand));
-    demands.sort(Comparator.comparingDouble(Demand::sumRemainingNanos).reversed());
-    List<Option> options = new ArrayList<>(existingRollups);
-    // Costly queries that ran once must not use up the seeds.
-    Stream.concat(
-            demands.stream().limit(MAX_SEED_COUNT / 3),
-            demands.stream().filter(demand -> demand.usage.queryCount() > 1))
-        .distinct()
-        .limit(MAX_SEED_COUNT)
-        .flatMap(seed -> listTemplates(seed).stream())
-        .distinct()
-        .forEach(template -> options.add(new Option(createDesign(template), null)));
-    List<Candidate> selected = new ArrayList<>();
-    while (selected.size() < count) {
-      Map<Candidate, Option> optionsByCandidate = new HashMap<>();
-      options.removeIf(option -> {
-        Candidate candidate = appraiseOption(option);
-        if (candidate != null) {
-          optionsByCandidate.put(candidate, option);
-        }
-        return candidate == null;
-      });
-      if (options.isEmpty()) {
-        break;
-      }
-      Candidate best =
-          Collections.max(
-              optionsByCandidate.keySet(), Comparator.comparingDouble(Candidate::getSurplusNanos));
-      Option option = requireNonNull(optionsByCandidate.get(best));
-      options.remove(option);
-      addRollup(option.design, best.classCount());
-      selected.add(best);
-    }
-    return selected;
-  }
-
-  private boolean isServable(Demand demand) {
-    RollupDesign design = createDesign(demand.template);
-    return design.groupShare <= MAX_GROUP_SHARE
-        && demand.sumSaving(
-                AgeClasses.COUNT, Coarsening.HOUR_MICROS, design.estimateReadShare(demand))
-            > 0;
-  }
-
-  /** A built rollup with some of the keys corrects a sample that predicts too few rows. */
-  private RollupDesign createDesign(GroupTemplate template) {
-    double groupShare = sample.estimateGroupShare(template.keys(), template.bucketMicros());
-    for (Option existing : existingRollups) {
-      GroupTemplate built = existing.design.template;
-      if (built.bucketMicros() >= template.bucketMicros()
-          && template.keys().containsAll(built.keys())) {
-        groupShare = Math.max(groupShare, existing.design.groupShare);
-      }
-    }
-    return new RollupDesign(template, groupShare, table, sample);
-  }
-
-  /** Returns the rollups to try for {@code seed}. */
-  private List<GroupTemplate> listTemplates(Demand seed) {
-    List<GroupTemplate> templates = new ArrayList<>();
-    for (GroupTemplate narrow :
-        Stream.of(seed.template, divideIntoHours(seed.template)).distinct().toList()) {
-      for (GroupTemplate template : List.of(narrow, growTemplate(narrow, seed.countClasses()))) {
-        // Hours also serve the edges of any time range, and cost little while they stay tiny.
-        GroupTemplate hourly = divideIntoHours(template);
-        boolean isCheap =
-            createDesign(hourly).groupShare <= TINY_GROUP_SHARE
-                && !LearningCosts.collectsValues(template);
-        templates.add(sortKeys(isCheap ? hourly : template).removeDerivedAggregates(table));
-      }
-    }
-    return templates;
-  }
-
-  private GroupTemplate divideIntoHours(GroupTemplate template) {
-    Integer timeColumnId = table.schema().timeColumnId();
-    return timeColumnId == null
-            || table.schema().getColumn(timeColumnId).type().kind() == TypeKind.DATE
-        ? template
-        : template.withBucket(Math.min(template.bucketMicros(), Coarsening.HOUR_MICROS));
-  }
-
-  /** An error would ban the whole rollup, so a template that can raise one stays alone. */
-  private GroupTemplate growTemplate(GroupTemplate seed, int classCount) {
-    if (LearningCosts.canFail(seed)) {
-      return seed;
-    }
-    double pricedRowCount =
-        LearningCosts.MIN_REPAID_SHARE * appraiser.rowCounts().countRows(0, classCount);
-    RollupDesign design = createDesign(seed);
-    for (Demand other : demands.subList(0, Math.min(demands.size(), MAX_MERGED_DEMAND_COUNT))) {
-      if (other.template.bucketMicros() < seed.bucketMicros()
-          || design.canServe(other)
-          || LearningCosts.canFail(other.template)) {
-        continue;
-      }
-      GroupTemplate merged = design.template.mergeTemplate(other.template);
-      double buildNanos = design.estimateBuildNanos();
-      // The lower bound saves most of the estimates from the sample.
-      double minAddedNanos =
-          LearningCosts.estimateBuildNanos(merged, 0, _ -> 0)
-              - LearningCosts.estimateBuildNanos(design.template, 0, _ -> 0);
-      if (merged.keys().size() > GroupTemplate.MAX_KEYS
-          || merged.aggregates().size() > GroupTemplate.MAX_AGGREGATES
-          || other.sumSaving(classCount, seed.bucketMicros(), 0)
-              <= pricedRowCount * minAddedNanos) {
-        continue;
-      }
-      RollupDesign grown = createDesign(merged);
-      if (grown.groupShare <= findMaxGroupShare(design, other)
-          && other.sumSaving(classCount, seed.bucketMicros(), grown.estimateReadShare(other))
-              > pricedRowCount * (grown.estimateBuildNanos() - buildNanos)) {
-        design = grown;
-      }
-    }
-    return design.template;
-  }
-
-  /** Returns how far {@code design} may grow for {@code other}. More groups would divide a set. */
-  private double findMaxGroupShare(RollupDesign design, Demand other) {
-    double freeShare = (1 + MAX_FREE_GROWTH) * design.groupShare;
-    if (LearningCosts.collectsValues(other.template)) {
-      return Math.min(
-          freeShare,
-          (1 + MAX_FREE_GROWTH)
-              * createDesign(other.template.withBucket(design.template.bucketMicros())).groupShare);
-    }
-    return LearningCosts.collectsValues(design.template)
-        ? freeShare
-        : Math.max(freeShare, TINY_GROUP_SHARE);
+  /** Returns what a rollup of its own keys would save, if it could also serve partial days. */
+  private double computeBestSaving(Demand demand) {
+    GroupTemplate template = demand.template;
+    RollupGrain grain =
+        new RollupGrain(
+            template.keys(),
+            template.bucketMicros(),
+            sample.estimateGroupShare(template.keys(), template.bucketMicros()),
+            sample);
+    return demand.sumSaving(
+        AgeClasses.COUNT, Coarsening.HOUR_MICROS, grain.estimateReadShare(demand));
   }
 
   /**
-   * The cluster key comes first, so that it prunes as in the base layout; then the longest runs.
+   * Draws by remaining cost. The costliest demands may have no rollup that pays, and must not keep
+   * every search from the others.
+   */
+  private List<Demand> drawSeeds(int count) {
+    Map<SeedKind, List<Demand>> demandsByKind = new HashMap<>();
+    for (Demand demand : demands) {
+      demandsByKind.computeIfAbsent(SeedKind.of(demand), _ -> new ArrayList<>()).add(demand);
+    }
+    demandsByKind.keySet().removeAll(triedSeeds);
+    List<Demand> seeds =
+        demandsByKind.values().stream()
+            .map(group ->
+                Map.entry(
+                    Collections.max(group, Comparator.comparingDouble(Demand::sumRemainingNanos)),
+                    group.stream().mapToDouble(Demand::sumRemainingNanos).sum()
+                        / random.nextExponential()))
+            .sorted(Map.Entry.<Demand, Double>comparingByValue().reversed())
+            .limit(count)
+            .map(Map.Entry::getKey)
+            .toList();
+    seeds.forEach(seed -> triedSeeds.add(SeedKind.of(seed)));
+    return seeds;
+  }
+
+  private List<Option> growOptions(Demand seed, Appraiser appraiser) {
+    List<Option> options = new ArrayList<>();
+    for (long bucketMicros : listBuckets(seed)) {
+      GroupTemplate grown =
+          new CubeSearch(
+                  seed,
+                  bucketMicros,
+                  demands,
+                  items,
+                  appraiser,
+                  keys -> createGrain(keys, bucketMicros))
+              .findTemplate();
+      GroupTemplate template = sortKeys(grown).removeDerivedAggregates(table);
+      options.add(
+          new Option(
+              new RollupDesign(template, createGrain(template.keys(), bucketMicros), table, items),
+              null));
+    }
+    return options;
+  }
+
+  /** Hours also serve the partial days of a time range. */
+  private List<Long> listBuckets(Demand seed) {
+    Integer timeColumnId = table.schema().timeColumnId();
+    return timeColumnId == null
+            || table.schema().getColumn(timeColumnId).type().kind() == TypeKind.DATE
+            || seed.template.bucketMicros() < Timestamps.MICROS_PER_DAY
+        ? List.of(seed.template.bucketMicros())
+        : List.of(Coarsening.HOUR_MICROS, Timestamps.MICROS_PER_DAY);
+  }
+
+  /** A built rollup with some of the keys corrects a sample that predicts too few rows. */
+  private RollupGrain createGrain(List<Expression> keys, long bucketMicros) {
+    double groupShare = sample.estimateGroupShare(keys, bucketMicros);
+    for (RollupGrain built : knownGrains) {
+      if (built.groupShare > groupShare
+          && built.bucketMicros >= bucketMicros
+          && keys.containsAll(built.keys)) {
+        groupShare = built.groupShare;
+      }
+    }
+    return new RollupGrain(keys, bucketMicros, groupShare, sample);
+  }
+
+  /**
+   * The cluster key and the keys that follow from it come first, so that they prune as in the base
+   * layout. The others give the longest runs with the fewest values first.
    */
   private GroupTemplate sortKeys(GroupTemplate template) {
-    List<Integer> clusterIds = table.schema().clusterColumnIds();
+    List<Expression> clusterKeys = listClusterKeys(table);
     List<Expression> keys = new ArrayList<>(template.keys());
     keys.sort(
-        Comparator.<Expression, Boolean>comparing(key ->
-                !(key instanceof Expression.ColumnReference column
-                    && clusterIds.indexOf(column.column()) == 0))
+        Comparator.<Expression, Boolean>comparing(key -> !clusterKeys.contains(key))
+            .thenComparing(
+                key -> clusterKeys.stream().noneMatch(first -> sample.determinesValue(first, key)))
             .thenComparingDouble(key -> sample.estimateGroupCount(List.of(key))));
     return new GroupTemplate(
         template.tableId(), keys, template.aggregates(), template.bucketMicros());
   }
 
-  private @Nullable Candidate appraiseOption(Option option) {
+  /** Removes the best option and those that do not pay, and lowers the demands by the best. */
+  private @Nullable Candidate takeBestOption(List<Option> options, Appraiser appraiser) {
+    List<Map.Entry<Option, Candidate>> paying = new ArrayList<>();
+    options.removeIf(option -> {
+      Candidate candidate = appraiseOption(option, appraiser);
+      if (candidate != null) {
+        paying.add(Map.entry(option, candidate));
+      }
+      return candidate == null;
+    });
+    if (paying.isEmpty()) {
+      return null;
+    }
+    Map.Entry<Option, Candidate> best =
+        Collections.max(
+            paying,
+            Comparator.comparingDouble(entry -> appraiser.computeSurplus(entry.getValue())));
+    options.remove(best.getKey());
+    addRollup(Projection.BASE_ID, best.getKey().design, best.getValue().classCount());
+    return best.getValue();
+  }
+
+  private @Nullable Candidate appraiseOption(Option option, Appraiser appraiser) {
     RollupDesign design = option.design;
-    double[] savedNanos = new double[AgeClasses.COUNT];
-    double baseNanos = 0;
-    double rowCount = 0;
-    double queryCount = 0;
-    for (Demand demand : selectRecurring(demands.stream().filter(design::canServe).toList())) {
-      double readShare = design.estimateReadShare(demand);
-      if (demand.sumSaving(AgeClasses.COUNT, design.template.bucketMicros(), readShare) > 0) {
-        Arrays.setAll(
-            savedNanos,
-            ageClass ->
-                savedNanos[ageClass]
-                    + demand.computeSaving(ageClass, design.template.bucketMicros(), readShare));
-        baseNanos += demand.usage.sumNanos();
-        rowCount += demand.usage.rowCount();
-        queryCount += demand.usage.queryCount();
+    Savings savings =
+        new Savings(design.grain, demands.stream().filter(design::canServe).toList(), items);
+    Appraiser.RowCosts costs =
+        design.grain.estimateCosts(design.template.aggregates(), savings.getBaseRowNanos());
+    return savings.getQueryCount() <= LearningCosts.MAX_SESSION_QUERY_COUNT
+            && costs.buildNanos() > MAX_SESSION_SCAN_COUNT * costs.baseNanos()
+        ? null
+        : appraiser.appraiseTemplate(design.template, option.extended, savings.nanosByClass, costs);
+  }
+
+  private @Nullable LearnedProjection findRedundant(
+      Map<Integer, Double> savedNanosById, Appraiser appraiser) {
+    for (Existing existing : existingRollups) {
+      LearnedProjection learned = existing.footprint.learned();
+      // Half of the price, so that a dropped rollup is not chosen again.
+      if (learned.mode() == LearnedProjection.Mode.AUTOMATIC
+          && 2 * savedNanosById.getOrDefault(learned.id(), 0.0)
+              < appraiser.thresholdNanos()
+                  + appraiser.computePrice(0, (double) existing.footprint.byteCount())
+          && existingRollups.stream()
+              .anyMatch(other ->
+                  other.footprint.learned().id() != learned.id()
+                      && other.footprint.isBuilt()
+                      && other.footprint.learned().dayCount() >= learned.dayCount()
+                      && other.design.canReplace(existing.design.template))) {
+        return learned;
       }
     }
-    boolean isCostly =
-        design.groupShare > TINY_GROUP_SHARE || LearningCosts.collectsValues(design.template);
-    return rowCount == 0
-            || design.groupShare > MAX_GROUP_SHARE
-            || (isCostly && queryCount <= LearningCosts.MAX_SESSION_QUERY_COUNT)
-        ? null
-        : appraiser.appraiseTemplate(
-            design.template,
-            option.extended,
-            savedNanos,
-            new Appraiser.RowCosts(
-                design.estimateBytes(), design.estimateBuildNanos(), baseNanos / rowCount));
-  }
-
-  /**
-   * Returns the demands whose every key and aggregate another query has needed too. A rollup made
-   * for the others would have served them, so their cost predicts that of later queries.
-   */
-  private static List<Demand> selectRecurring(List<Demand> served) {
-    Map<Object, Double> queryCounts = new HashMap<>();
-    for (Demand demand : served) {
-      streamContent(demand)
-          .forEach(item -> queryCounts.merge(item, demand.usage.queryCount(), Double::sum));
-    }
-    return served.stream()
-        .filter(demand ->
-            streamContent(demand).allMatch(item -> queryCounts.getOrDefault(item, 0.0) > 1))
-        .toList();
-  }
-
-  private static Stream<Object> streamContent(Demand demand) {
-    return Stream.concat(demand.template.keys().stream(), demand.template.aggregates().stream());
+    return null;
   }
 }

@@ -63,6 +63,7 @@ final class RowSample {
   /** A search tries many extensions of one list of keys, so the groups of its prefixes are kept. */
   private final List<Prefix> prefixes = new ArrayList<>();
 
+  private final Map<Expression, Double> rowNanosByExpression = new HashMap<>();
   private int rowCount;
 
   RowSample(long dayRowCount) {
@@ -91,6 +92,15 @@ final class RowSample {
     if (hashes != null) {
       keySizeCounts.put(expression, countSizes(List.of(expression)));
     }
+  }
+
+  void setRowNanos(Expression expression, double nanos) {
+    rowNanosByExpression.put(expression, nanos);
+  }
+
+  /** Returns the measured time per row of evaluating {@code expression}; 0 if it is unknown. */
+  double getRowNanos(Expression expression) {
+    return rowNanosByExpression.getOrDefault(expression, 0.0);
   }
 
   private Groups numberGroups(int[] hashes) {
@@ -173,6 +183,12 @@ final class RowSample {
       }
     }
     return 1;
+  }
+
+  /** Whether nearly all rows with one value of {@code first} have one of {@code second}. */
+  boolean determinesValue(Expression first, Expression second) {
+    return hasValues(first)
+        && estimateGroupCount(List.of(first, second)) < 1.05 * estimateGroupCount(List.of(first));
   }
 
   /** Returns the expected number of groups in a whole day. */

@@ -2,6 +2,7 @@ package dev.skipline.ingest.learning;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.math.Quantiles;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.Projection;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link RowSample} of each table that has costly queries. */
@@ -79,21 +81,45 @@ final class TableSampler {
     RowSample sample = entry.sample;
     List<Expression> missing =
         expressions.stream().filter(expression -> !sample.hasExpression(expression)).toList();
-    List<SegmentSampler.Response> responses =
-        segments.stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    MAX_SEGMENT_COUNT,
-                    segment ->
-                        SegmentSampler.fetchHashes(
-                            client,
-                            state,
-                            new SegmentSampler.Request(segment, probability, missing))))
-            .toList();
+    // An expression that exceeds its CPU limit does so in one segment only.
+    SegmentSampler.Response first = fetchHashes(state, segments.getFirst(), probability, missing);
+    List<Expression> valid = new ArrayList<>();
+    List<SegmentSampler.Hashes> firstHashes = new ArrayList<>();
     for (int index = 0; index < missing.size(); index++) {
-      sample.addValues(missing.get(index), concatenateHashes(responses, index));
+      if (first.hashes().get(index).values() == null) {
+        sample.addValues(missing.get(index), null);
+      } else {
+        valid.add(missing.get(index));
+        firstHashes.add(first.hashes().get(index));
+      }
+    }
+    List<SegmentSampler.Response> responses =
+        Stream.concat(
+                Stream.of(new SegmentSampler.Response(firstHashes)),
+                segments.stream()
+                    .skip(1)
+                    .gather(
+                        Gatherers.mapConcurrent(
+                            Math.min(MAX_SEGMENT_COUNT, state.nodes().size()),
+                            segment -> fetchHashes(state, segment, probability, valid))))
+            .toList();
+    for (int index = 0; index < valid.size(); index++) {
+      sample.addValues(valid.get(index), concatenateHashes(responses, index));
+      sample.setRowNanos(valid.get(index), findMedianNanos(responses, index));
     }
     return sample;
+  }
+
+  private SegmentSampler.Response fetchHashes(
+      CatalogState state, StoredFile segment, double probability, List<Expression> expressions) {
+    return SegmentSampler.fetchHashes(
+        client, state, new SegmentSampler.Request(segment, probability, expressions));
+  }
+
+  private static double findMedianNanos(List<SegmentSampler.Response> responses, int index) {
+    return Quantiles.median()
+        .compute(
+            responses.stream().map(response -> response.hashes().get(index).rowNanos()).toList());
   }
 
   private static int @Nullable [] concatenateHashes(

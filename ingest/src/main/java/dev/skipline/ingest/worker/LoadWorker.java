@@ -135,7 +135,7 @@ public final class LoadWorker implements AutoCloseable {
     }
     try (var _ = store.getDrive().getWriteGate().acquirePermit()) {
       sessions
-          .computeIfAbsent(writeId, _ -> new WorkerSession(store.getTemporaryDirectory(), writeId))
+          .computeIfAbsent(writeId, _ -> new WorkerSession(store.getTemporaryDirectory(), request))
           .renew();
     }
     return new Capacity(THREAD_COUNT, MEMORY_BYTES, store.getUsableBytes());

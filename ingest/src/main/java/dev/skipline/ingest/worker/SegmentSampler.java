@@ -2,6 +2,7 @@ package dev.skipline.ingest.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.Quantiles;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -9,6 +10,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.rpc.RpcClient;
@@ -19,6 +21,7 @@ import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.segment.Segment;
 import dev.skipline.worker.store.FileStore;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
@@ -35,13 +38,23 @@ public final class SegmentSampler {
   /** Rows are decoded this many at a time, which bounds the memory of long texts. */
   private static final int BLOCK_ROWS = 64;
 
+  /** The CPU limit of one expression is the first, for compilation, plus the second per row. */
+  private static final long MAX_START_NANOS = 1_000_000_000;
+
+  private static final long MAX_ROW_NANOS = 20_000;
+
   static final long MEMORY_BYTES = 32 << 20;
 
   /** The same segment and probability always select the same rows. */
   public record Request(StoredFile segment, double probability, List<Expression> expressions) {}
 
-  /** A hash per selected row; null if the expression raised an error. */
-  public record Hashes(int @Nullable [] values) {}
+  /**
+   * What one expression gave.
+   *
+   * @param values a hash per selected row; null if it raised an error or exceeded its CPU limit
+   * @param rowNanos the time per row that it took in the median block, which pauses do not change
+   */
+  public record Hashes(int @Nullable [] values, double rowNanos) {}
 
   /** The hashes of each expression. */
   public record Response(List<Hashes> hashes) {}
@@ -83,7 +96,15 @@ public final class SegmentSampler {
 
   private static Hashes hashValues(Segment segment, int[][] rowsByChunk, Expression expression) {
     IntArrayList hashes = new IntArrayList();
-    try (MemoryBudget memory = new MemoryBudget("sample", MEMORY_BYTES, null)) {
+    DoubleArrayList blockNanos = new DoubleArrayList();
+    Cancellation cancellation = new Cancellation();
+    CpuLimit limit =
+        new CpuLimit(
+            MAX_START_NANOS
+                + MAX_ROW_NANOS * Arrays.stream(rowsByChunk).mapToLong(rows -> rows.length).sum(),
+            cancellation);
+    try (MemoryBudget memory = new MemoryBudget("sample", MEMORY_BYTES, null);
+        var _ = limit.startCharge()) {
       ExpressionEvaluator evaluator = ExpressionEvaluator.compile(expression);
       for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
         Map<Integer, ColumnChunk> columns = new HashMap<>();
@@ -94,26 +115,43 @@ public final class SegmentSampler {
           int[] rows =
               Arrays.copyOfRange(
                   rowsByChunk[chunk], from, Math.min(from + BLOCK_ROWS, rowsByChunk[chunk].length));
+          cancellation.throwIfCanceled();
           Vector values =
-              TaskMemory.callBound(
-                  memory,
-                  () ->
-                      TaskMemory.callScoped(() ->
-                          evaluator.evaluate(
-                              id -> requireNonNull(columns.get(id)).readVector(rows, rows.length),
-                              rows.length)));
+              cancellation.callBound(() ->
+                  TaskMemory.callBound(
+                      memory,
+                      () ->
+                          TaskMemory.callScoped(
+                              () -> evaluateBlock(evaluator, columns, rows, blockNanos))));
           for (int row = 0; row < rows.length; row++) {
             hashes.add(hashValue(values.getValue(row)));
           }
         }
       }
     } catch (SqlException failure) {
-      if (!failure.getState().isValueError() && failure.getState() != SqlState.OUT_OF_MEMORY) {
+      if (!limit.isExceeded()
+          && !failure.getState().isValueError()
+          && failure.getState() != SqlState.OUT_OF_MEMORY) {
         throw failure;
       }
-      return new Hashes(null);
+      return new Hashes(null, 0);
     }
-    return new Hashes(hashes.toIntArray());
+    return new Hashes(
+        hashes.toIntArray(), blockNanos.isEmpty() ? 0 : Quantiles.median().compute(blockNanos));
+  }
+
+  /** Adds the time per row to {@code blockNanos}, without that of decoding. */
+  private static Vector evaluateBlock(
+      ExpressionEvaluator evaluator,
+      Map<Integer, ColumnChunk> columns,
+      int[] rows,
+      DoubleArrayList blockNanos) {
+    Map<Integer, Vector> inputs = new HashMap<>();
+    columns.forEach((id, column) -> inputs.put(id, column.readVector(rows, rows.length)));
+    long startNanos = System.nanoTime();
+    Vector values = evaluator.evaluate(id -> requireNonNull(inputs.get(id)), rows.length);
+    blockNanos.add((double) (System.nanoTime() - startNanos) / rows.length);
+    return values;
   }
 
   private static int hashValue(@Nullable Object value) {

@@ -30,14 +30,20 @@ final class WorkerSession implements AutoCloseable {
   private final Map<Integer, Map<Long, BlockChecksums>> uploadsBySplit = new ConcurrentHashMap<>();
   private volatile long renewalNanos = System.nanoTime();
   private final Cancellation cancellation = new Cancellation();
+  private final CpuLimit cpuLimit;
 
   // Guarded by this.
   private final Queue<RunFile> idleRunFiles = new ArrayDeque<>();
   private int runFileCount;
 
   WorkerSession(Path temporaryDirectory, long writeId) {
+    this(temporaryDirectory, new WriteProtocol.Session(writeId, 0));
+  }
+
+  WorkerSession(Path temporaryDirectory, WriteProtocol.Session request) {
+    cpuLimit = new CpuLimit(request.maxCpuNanos(), cancellation);
     try {
-      directory = Files.createTempDirectory(temporaryDirectory, "write-" + writeId + "-");
+      directory = Files.createTempDirectory(temporaryDirectory, "write-" + request.writeId() + "-");
     } catch (IOException failure) {
       throw SqlException.from(failure);
     }
@@ -57,10 +63,13 @@ final class WorkerSession implements AutoCloseable {
     return System.nanoTime() - renewalNanos > EXPIRY.toNanos();
   }
 
-  /** Ends the calling task if the write has been aborted. */
+  /** Ends the calling task if the write has been aborted or has exceeded its CPU limit. */
   void checkOpen() {
     if (cancellation.isCanceled()) {
-      throw createMissingError();
+      throw cpuLimit.isExceeded()
+          ? new SqlException(
+              SqlState.CONFIGURATION_LIMIT_EXCEEDED, "the write has exceeded its CPU limit")
+          : createMissingError();
     }
   }
 
@@ -76,7 +85,10 @@ final class WorkerSession implements AutoCloseable {
 
   /** Runs {@code task}. If the session closes meanwhile, its unmapped runs are not a bug. */
   <T> T runTask(Task<T> task) throws IOException {
-    try {
+    try (var _ = cpuLimit.startCharge()) {
+      if (cpuLimit.isExceeded()) {
+        checkOpen();
+      }
       return task.run(this);
     } catch (IllegalStateException | IOException | SqlException failure) {
       checkOpen();

@@ -84,6 +84,7 @@ public final class WriteJob implements AutoCloseable {
   private final RpcClient client;
   private final boolean isBackground;
   private final OpenWrite write;
+  private volatile WriteProtocol.Session session;
 
   /** A node that has not registered since this position still has what the write uploaded. */
   private final long uploadPosition;
@@ -116,6 +117,7 @@ public final class WriteJob implements AutoCloseable {
     stallDetector = StallDetector.createForRewrite(client);
     uploadPosition = catalog.getCachedState().position();
     write = beginWrite(catalog, tableId);
+    session = new WriteProtocol.Session(write.writeId(), 0);
     nodes = NodeView.of(write.placement(), 0);
     renewer = Thread.startVirtualThread(this::renewSessions);
   }
@@ -132,6 +134,11 @@ public final class WriteJob implements AutoCloseable {
   /** Makes the write give up on a node within two seconds of silence, if it has others. */
   public void detectStalls() {
     stallDetector = StallDetector.createForLoad(client);
+  }
+
+  /** Sets {@link WriteProtocol.Session#maxCpuNanos}, before any task starts. */
+  public void setCpuLimit(long maxCpuNanos) {
+    session = new WriteProtocol.Session(getWriteId(), maxCpuNanos);
   }
 
   /** Returns the ID that names the write's files, and that is a load's number. */
@@ -197,7 +204,7 @@ public final class WriteJob implements AutoCloseable {
       try {
         Capacity capacity =
             awaitCall(
-                client.call(node.address(), WriteProtocol.RENEW, getSession(), RENEWAL_INTERVAL),
+                client.call(node.address(), WriteProtocol.RENEW, session, RENEWAL_INTERVAL),
                 List.of(node.address()));
         if (capacity.usableDiskBytes() < MIN_USABLE_DISK_BYTES) {
           throw new SqlException(SqlState.DISK_FULL, "its disk is full");
@@ -490,10 +497,6 @@ public final class WriteJob implements AutoCloseable {
     }
   }
 
-  private WriteProtocol.Session getSession() {
-    return new WriteProtocol.Session(getWriteId());
-  }
-
   private void renewSessions() {
     try {
       while (true) {
@@ -508,7 +511,7 @@ public final class WriteJob implements AutoCloseable {
   /** A session that misses these messages expires. */
   private void notifyNodes(RpcMethod<WriteProtocol.Session, ?> method) {
     for (NodeAddress node : contactedNodes) {
-      var _ = client.call(node, method, getSession(), RENEWAL_INTERVAL);
+      var _ = client.call(node, method, session, RENEWAL_INTERVAL);
     }
   }
 

@@ -92,8 +92,13 @@ public final class WriteProtocol {
         () -> router.callBlocking(node, method, request, WORK_TIMEOUT));
   }
 
-  /** Names a write's state on a node. */
-  public record Session(long writeId) {}
+  /**
+   * Names a write's state on a node.
+   *
+   * @param maxCpuNanos the CPU time on one node after which its tasks fail with {@code
+   *     CONFIGURATION_LIMIT_EXCEEDED}; 0 for no limit
+   */
+  public record Session(long writeId, long maxCpuNanos) {}
 
   /** What a node devotes to all writes together. */
   public record Capacity(int threadCount, long memoryBytes, long usableDiskBytes) {}

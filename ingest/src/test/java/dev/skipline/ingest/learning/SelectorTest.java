@@ -47,6 +47,7 @@ class SelectorTest {
 
   private final List<TemplateUsage> usages = new ArrayList<>();
   private Table table = createTable();
+  private double evaluationNanos;
 
   private static ColumnReference getSmallColumn(int index) {
     return new ColumnReference(4 + index, DataType.INTEGER);
@@ -81,7 +82,7 @@ class SelectorTest {
   }
 
   /** Every expression is independent of the others. A small column has 10 values. */
-  private static RowSample createSample(Collection<Expression> expressions) {
+  private RowSample createSample(Collection<Expression> expressions) {
     RowSample sample = new RowSample(DAY_ROW_COUNT);
     for (Expression expression : expressions) {
       int valueCount =
@@ -95,6 +96,7 @@ class SelectorTest {
           new Random(expression.toString().hashCode())
               .ints(RowSample.MAX_ROW_COUNT, 0, valueCount)
               .toArray());
+      sample.setRowNanos(expression, evaluationNanos);
     }
     return sample;
   }
@@ -125,7 +127,12 @@ class SelectorTest {
 
   private List<Candidate> selectRollups() {
     return RollupSelector.selectRollups(
-        table, createAppraiser(), SelectorTest::createSample, usages, 8);
+            table,
+            createAppraiser(),
+            this::createSample,
+            usages,
+            new RollupSelector.Capacity(8, 1e10, 64))
+        .candidates();
   }
 
   private List<Set<Expression>> selectKeys() {
@@ -143,14 +150,36 @@ class SelectorTest {
   }
 
   @Test
-  void rollupsMergeOnlyWhileTheyStayTiny() {
+  void rollupsMergeOnlyWhileThatPays() {
     addQueries(30, AgeClasses.COUNT, getSmallColumn(0));
     addQueries(20, AgeClasses.COUNT, getSmallColumn(1));
     addQueries(25, AgeClasses.COUNT, TOWER, getSmallColumn(2));
     addQueries(1000, AgeClasses.COUNT, PHONE);
     assertThat(selectKeys())
-        .containsExactly(
+        .containsExactlyInAnyOrder(
             Set.of(getSmallColumn(0), getSmallColumn(1)), Set.of(TOWER, getSmallColumn(2)));
+  }
+
+  @Test
+  void cubeServesCombinationsThatNoQueryHasHad() {
+    for (int first = 0; first < 4; first++) {
+      for (int second = 0; second < first; second++) {
+        addQueries(4, AgeClasses.COUNT, getSmallColumn(second), getSmallColumn(first));
+      }
+    }
+    assertThat(selectKeys())
+        .containsExactly(
+            Set.of(getSmallColumn(0), getSmallColumn(1), getSmallColumn(2), getSmallColumn(3)));
+  }
+
+  @Test
+  void keyThatIsCostlyToEvaluateMustRepayThat() {
+    Expression predicate =
+        FACTORY.createCall(">", PHONE, new Expression.Constant("5", DataType.TEXT));
+    addQueries(50, AgeClasses.COUNT, predicate);
+    assertThat(selectKeys()).hasSize(1);
+    evaluationNanos = 1000;
+    assertThat(selectKeys()).isEmpty();
   }
 
   @Test
@@ -214,8 +243,7 @@ class SelectorTest {
                     new LookupTemplate(1, key), 100, 1e12, nanos, new double[nanos.length]))
             .toList();
     assertThat(
-            new IndexSelector(table, createAppraiser(), SelectorTest::createSample)
-                .selectIndexes(lookups))
+            new IndexSelector(table, createAppraiser(), this::createSample).selectIndexes(lookups))
         .extracting(Candidate::template)
         .containsExactly(new LookupTemplate(1, PHONE));
   }

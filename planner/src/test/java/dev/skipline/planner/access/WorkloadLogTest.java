@@ -69,6 +69,19 @@ class WorkloadLogTest {
   }
 
   @Test
+  void fullLogKeepsTheCostOfManyCheapTemplates() {
+    for (int tableId = 0; tableId < 40_000; tableId++) {
+      addQuery(createTemplate(tableId, List.of()), tableId % 4 == 0 ? 3e6 : 1e6);
+    }
+    assertThat(
+            log.createReport().templates().stream()
+                .filter(usage -> usage.template().tableId() % 4 != 0)
+                .mapToDouble(TemplateUsage::sumNanos)
+                .sum())
+        .isBetween(0.9 * 30_000e6, 1.1 * 30_000e6);
+  }
+
+  @Test
   void drainedAndDecayedTemplatesFreeTheirCapacity() {
     List<Runnable> cleanups = List.of(log::drainReport, () -> log.decayUsage(0), () -> {});
     for (Runnable cleanup : cleanups) {

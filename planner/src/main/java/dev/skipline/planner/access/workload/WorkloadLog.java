@@ -1,10 +1,13 @@
 package dev.skipline.planner.access.workload;
 
 import dev.skipline.core.schema.TableSchema;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -53,10 +56,10 @@ public final class WorkloadLog {
       return new TemplateUsage(changed, queryCount, rowCount, dayNanos, hourNanos);
     }
 
-    TemplateUsage scaleBy(double factor) {
+    TemplateUsage scaleBy(double countFactor, double factor) {
       return new TemplateUsage(
           template,
-          factor * queryCount,
+          countFactor * queryCount,
           factor * rowCount,
           Arrays.stream(dayNanos).map(nanos -> factor * nanos).toArray(),
           Arrays.stream(hourNanos).map(nanos -> factor * nanos).toArray());
@@ -104,9 +107,10 @@ public final class WorkloadLog {
 
   private final Map<Template, TemplateUsage> templates = new HashMap<>();
   private final Map<Integer, ProjectionUsage> projections = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(0);
   private long totalWeight;
 
-  /** Adds {@code report}. A full log then forgets the quarter with the least cost per weight. */
+  /** Adds {@code report}. A full log then keeps a sample of three quarters. */
   public synchronized void addReport(Report report) {
     for (TemplateUsage usage : report.templates) {
       TemplateUsage previous = templates.putIfAbsent(usage.template, usage);
@@ -119,15 +123,32 @@ public final class WorkloadLog {
     report.projections.forEach(
         (id, usage) -> projections.merge(id, usage, ProjectionUsage::addUsage));
     if (totalWeight > MAX_TOTAL_WEIGHT) {
-      templates.values().stream()
-          .map(usage -> Map.entry(usage.template, usage.sumNanos() / weighTemplate(usage.template)))
-          .sorted(Map.Entry.comparingByValue())
-          .toList()
-          .forEach(entry -> {
-            if (totalWeight > MAX_TOTAL_WEIGHT * 3 / 4) {
-              removeTemplate(entry.getKey());
-            }
-          });
+      sampleTemplates();
+    }
+  }
+
+  /**
+   * Keeps the templates with the greatest random priority, and raises the cost of those that were
+   * not certain to stay, so that the sum over any set of templates stays unbiased (Duffield, Lund
+   * and Thorup's priority sampling). Dropping the cheapest would hide many cheap templates that one
+   * rollup serves together, and never admit a new frequent one.
+   */
+  private void sampleTemplates() {
+    record Ranked(TemplateUsage usage, double size, double priority) {}
+    List<Ranked> ranked = new ArrayList<>();
+    for (TemplateUsage usage : templates.values()) {
+      double size = usage.sumNanos() / Math.pow(weighTemplate(usage.template), 2);
+      ranked.add(new Ranked(usage, size, size / (1 - random.nextDouble())));
+    }
+    ranked.sort(Comparator.comparingDouble(Ranked::priority));
+    double minPriority = 0;
+    for (Ranked entry : ranked) {
+      if (totalWeight > MAX_TOTAL_WEIGHT * 3 / 4) {
+        removeTemplate(entry.usage.template);
+        minPriority = entry.priority;
+      } else if (entry.size < minPriority) {
+        templates.put(entry.usage.template, entry.usage.scaleBy(1, minPriority / entry.size));
+      }
     }
   }
 
@@ -145,6 +166,15 @@ public final class WorkloadLog {
     return new Report(List.copyOf(templates.values()), Map.copyOf(projections));
   }
 
+  /** Returns the CPU time of one table's templates. */
+  public synchronized double sumNanos(long tableId) {
+    double sum = 0;
+    for (TemplateUsage usage : templates.values()) {
+      sum += usage.template.tableId() == tableId ? usage.sumNanos() : 0;
+    }
+    return sum;
+  }
+
   public synchronized ProjectionUsage getUsage(int projectionId) {
     return projections.getOrDefault(projectionId, ProjectionUsage.NONE);
   }
@@ -160,7 +190,7 @@ public final class WorkloadLog {
 
   /** Multiplies every figure by {@code factor}, and deletes the entries that become negligible. */
   public synchronized void decayUsage(double factor) {
-    templates.replaceAll((_, usage) -> usage.scaleBy(factor));
+    templates.replaceAll((_, usage) -> usage.scaleBy(factor, factor));
     templates.values().stream()
         .filter(usage -> usage.queryCount < MIN_QUERY_COUNT)
         .toList()
