@@ -89,7 +89,6 @@ class OperandTypeTest {
   }
 
   @Test
-  @ExpectedFailure("N52")
   void viewAcceptsWideNumericSum() throws Exception {
     cluster.executeSql("CREATE TABLE charges (plan int, amount numeric(19,4))");
     assertThatCode(() ->

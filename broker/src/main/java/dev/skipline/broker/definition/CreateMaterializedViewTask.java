@@ -5,6 +5,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.engine.aggregate.StoredStates;
 import dev.skipline.planner.binder.RollupBinder;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlParser;
@@ -39,6 +40,13 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "materialized views must not be temporary or use temporary tables");
+    }
+    if (context.processor().getSnapshot().getFeatureLevel() < StoredStates.NUMERIC_FEATURE_LEVEL
+        && ((Projection.Rollup) change.projection())
+            .aggregates().stream().anyMatch(StoredStates::hasNumericState)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an aggregate of numeric values in a materialized view needs `skipline admin finalize-upgrade`");
     }
     if (!context.supportsNamespaces()) {
       return change;

@@ -135,6 +135,15 @@ public record LongDomain(long[] bounds, boolean includesNull) implements Domain 
     return new LongDomain(whole.toLongArray(), includesNull);
   }
 
+  /** Returns the approximate number of keys. */
+  public double measureLength() {
+    double length = 0;
+    for (int index = 0; index < bounds.length; index += 2) {
+      length += (double) bounds[index + 1] - (double) bounds[index] + 1;
+    }
+    return length;
+  }
+
   /** Returns the index in {@code bounds} of the first range that ends at or after {@code key}. */
   private int findRangeStart(long key) {
     int index = Arrays.binarySearch(bounds, key);

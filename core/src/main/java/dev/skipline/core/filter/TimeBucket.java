@@ -91,16 +91,30 @@ public final class TimeBucket {
 
   /** Returns buckets that lie wholly in {@code times}. NULL is a bucket of its own. */
   public Coverage cover(LongDomain times) {
-    LongDomain excluded = times.complement();
+    LongDomain keys = findKeys(times.complement()).complement();
+    return new Coverage(keys, findTimes(keys));
+  }
+
+  /** Returns the times with the same key as {@code time}; maybe none if that key overflows. */
+  LongDomain findBucketTimes(long time) {
+    return findTimes(findKeys(LongDomain.ofRange(time, time)));
+  }
+
+  /** Returns a superset of the keys of {@code times}. */
+  private LongDomain findKeys(LongDomain times) {
+    LongDomain keys = times;
     for (MonotonicFunction function : functions.reversed()) {
-      excluded = function.findImage(excluded);
+      keys = function.findImage(keys);
     }
-    LongDomain keys = excluded.complement();
-    LongDomain covered = keys;
+    return keys;
+  }
+
+  private LongDomain findTimes(LongDomain keys) {
+    LongDomain times = keys;
     for (MonotonicFunction function : functions) {
-      covered = function.findPreimage(covered);
+      times = function.findPreimage(times);
     }
-    return new Coverage(keys, covered);
+    return times;
   }
 
   /**
@@ -119,13 +133,12 @@ public final class TimeBucket {
       return expression instanceof Constant ? expression : null;
     }
     TimeGrid coarse = TimeGrid.of(call);
-    if (grid != null
-        && grid.source().equals(column)
-        && (epochQuotient == null || (minTime > -MAX_EXACT_EPOCH && maxTime < MAX_EXACT_EPOCH))
-        && coarse != null
-        && coarse.isCoarseningOf(grid, minTime, maxTime)) {
-      Expression bucketStart = createBucketStart(storedKey, grid);
-      return Expressions.rewrite(call, node -> node.equals(column) ? bucketStart : null);
+    Expression coarsened =
+        grid != null && coarse != null && coarse.isCoarseningOf(grid, minTime, maxTime)
+            ? rewriteAtStart(call, storedKey, minTime, maxTime)
+            : null;
+    if (coarsened != null) {
+      return coarsened;
     }
     List<Expression> arguments = new ArrayList<>();
     for (Expression argument : call.arguments()) {
@@ -136,6 +149,26 @@ public final class TimeBucket {
       arguments.add(rewritten);
     }
     return new Call(call.function(), arguments, call.type());
+  }
+
+  /**
+   * Returns {@code expression} for the start of the bucket {@code storedKey}, or null if the key
+   * does not give that.
+   */
+  public @Nullable Expression rewriteAtStart(
+      Expression expression, Expression storedKey, long minTime, long maxTime) {
+    if (grid == null
+        || !grid.source().equals(column)
+        || (epochQuotient != null && (minTime <= -MAX_EXACT_EPOCH || maxTime >= MAX_EXACT_EPOCH))) {
+      return null;
+    }
+    Expression bucketStart = createBucketStart(storedKey, grid);
+    return Expressions.rewrite(expression, node -> node.equals(column) ? bucketStart : null);
+  }
+
+  /** Whether each bucket is one range of UTC times, whose first one the key gives. */
+  public boolean hasUtcStarts() {
+    return grid != null && grid.zone().isUtc() && grid.source().equals(column);
   }
 
   /** A TIMESTAMP column whose grid has another zone holds UTC times, while its key is local. */

@@ -64,12 +64,18 @@ public final class AggregateStates {
     StateType type = StateType.of(call);
     return type.kind() != StateType.Kind.VALUES
         && type.getColumnTypes().stream()
+            .map(StoredStates::getStoredType)
             .noneMatch(column -> column.getRepresentation() == Representation.OBJECT);
   }
 
   /** Whether the states are storable and do not grow with the input, as sets and histograms do. */
-  public static boolean isCompact(AggregateCall call) {
+  public static boolean isBounded(AggregateCall call) {
     return isStorable(call) && !StateType.of(call).isUnbounded();
+  }
+
+  /** Whether the states are {@linkplain #isBounded bounded} and hold no objects. */
+  public static boolean isCompact(AggregateCall call) {
+    return isBounded(call) && !StoredStates.hasNumericState(call);
   }
 
   /** Returns the number of aggregates whose state takes kilobytes even for a single row. */
@@ -130,13 +136,18 @@ public final class AggregateStates {
             value.type().kind().isFloatingPoint()
                 ? new Expression.Constant(0.0, DataType.DOUBLE)
                 : zero;
-        yield isStorable(call)
+        boolean addsNothing =
+            isStorable(call)
                 && value instanceof Expression.Constant constant
                 && (constant.value() == null
                     || Objects.equals(constant.value(), sum.value())
-                    || (constant.value() instanceof BigDecimal decimal && decimal.signum() == 0))
-            ? List.of(zeroIfNull.apply(rowCount), sum, sum)
-            : List.of(value, rowCount);
+                    || (constant.value() instanceof BigDecimal decimal && decimal.signum() == 0));
+        if (!addsNothing) {
+          yield List.of(value, rowCount);
+        }
+        yield StoredStates.hasNumericState(call)
+            ? List.of(zeroIfNull.apply(rowCount), value)
+            : List.of(zeroIfNull.apply(rowCount), sum, sum);
       }
       case HISTOGRAM, VARIANCE, DISTINCT_SKETCH, QUANTILE_SKETCH -> List.of(value, rowCount);
       case REGRESSION -> List.of(value, values.getLast(), rowCount);

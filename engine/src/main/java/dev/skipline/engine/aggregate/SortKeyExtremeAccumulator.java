@@ -19,7 +19,9 @@ final class SortKeyExtremeAccumulator implements Accumulator {
   private final long inversion;
 
   private long[] extremes = {};
-  private boolean[] present = {};
+
+  /** Tells a group with the least key from one without a value. */
+  private boolean[] hasLeastKey = {};
 
   SortKeyExtremeAccumulator(DataType type, boolean isMaximum, MemoryReservation memory) {
     this.type = type;
@@ -31,14 +33,14 @@ final class SortKeyExtremeAccumulator implements Accumulator {
   public void ensureCapacity(int groupCount) {
     int oldLength = extremes.length;
     extremes = memory.growArray(extremes, groupCount);
-    present = memory.growArray(present, groupCount);
+    hasLeastKey = memory.growArray(hasLeastKey, groupCount);
     Arrays.fill(extremes, oldLength, extremes.length, Long.MIN_VALUE);
   }
 
   @Override
   public boolean clearStates(int groupCount) {
     Arrays.fill(extremes, 0, groupCount, Long.MIN_VALUE);
-    Arrays.fill(present, 0, groupCount, false);
+    Arrays.fill(hasLeastKey, 0, groupCount, false);
     return true;
   }
 
@@ -46,13 +48,16 @@ final class SortKeyExtremeAccumulator implements Accumulator {
   public void addValues(int[] groupIds, Batch values) {
     long[] keys = Vectors.toReversibleSortKeys(values.getColumn(0));
     boolean[] nulls = values.getColumn(0).nulls();
+    long[] states = extremes;
+    // A branch on the comparison would serialize the cache misses of groups with few rows.
     for (int row = 0; row < values.rowCount(); row++) {
       int group = groupIds[row];
       long key = keys[row] ^ inversion;
-      if ((key > extremes[group] || key == Long.MIN_VALUE) && (nulls == null || !nulls[row])) {
-        extremes[group] = Math.max(extremes[group], key);
-        present[group] = true;
+      long nullMask = nulls != null && nulls[row] ? -1 : 0;
+      if (((key ^ Long.MIN_VALUE) | nullMask) == 0) {
+        hasLeastKey[group] = true;
       }
+      states[group] = Math.max(states[group], key ^ ((key ^ Long.MIN_VALUE) & nullMask));
     }
   }
 
@@ -66,7 +71,7 @@ final class SortKeyExtremeAccumulator implements Accumulator {
     long[] keys = ScratchArrays.takeLongs(count);
     boolean[] nulls = null;
     for (int i = 0; i < count; i++) {
-      if (present[from + i]) {
+      if (extremes[from + i] != Long.MIN_VALUE || hasLeastKey[from + i]) {
         keys[i] = extremes[from + i] ^ inversion;
       } else {
         nulls = nulls == null ? new boolean[count] : nulls;

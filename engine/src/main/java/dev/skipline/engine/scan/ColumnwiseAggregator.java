@@ -221,9 +221,16 @@ final class ColumnwiseAggregator implements AutoCloseable {
     }
   }
 
-  private static Batch readValues(Pass pass, RowBlock block) {
+  /** An accumulator may retain the bytes of a serialized state. */
+  private Batch readValues(Pass pass, RowBlock block) {
     return new Batch(
-        block.getCount(), pass.values.stream().map(value -> value.readTransient(block)).toList());
+        block.getCount(),
+        pass.values.stream()
+            .map(value ->
+                aggregator.mergesInput() && !value.getTextColumns().isEmpty()
+                    ? value.readVector(block)
+                    : value.readTransient(block))
+            .toList());
   }
 
   /** Returns the keys and states of all groups. No chunk may be pending. */

@@ -47,7 +47,7 @@ final class LearningCosts {
 
   /** Whether the state is a set or histogram. */
   static boolean collectsValues(AggregateCall call) {
-    return !AggregateStates.isCompact(call);
+    return !AggregateStates.isBounded(call);
   }
 
   static boolean collectsValues(GroupTemplate template) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static dev.skipline.storage.part.Part.collectLoadNumbers;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
@@ -11,7 +12,7 @@ import dev.skipline.catalog.state.Restoration;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.aggregate.AggregateStates;
-import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.ingest.rewrite.RollupSources.Source;
 import dev.skipline.ingest.worker.Shuffle;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.ingest.worker.WriteProtocol;
@@ -35,12 +36,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Parts of one table to remove, and parts to derive from live ones, in one commit. */
 public final class RewritePlan {
+  /** One request reads its segments for this many rollups in turn, so the disk is read once. */
+  private static final int MAX_ROLLUPS_PER_SCAN = 8;
+
   private record Target(int projectionId, int day) {}
 
-  /** The rows of {@code loadNumbers} in {@code sources}. */
-  private record Content(List<Part> sources, List<Long> loadNumbers) {}
-
-  private record Derivation(Target target, Content content) {}
+  private record Derivation(Target target, Source content) {}
 
   /** The parts that one write has built, which it reuses when it has to plan again. */
   public static final class BuiltParts {
@@ -48,8 +49,8 @@ public final class RewritePlan {
   }
 
   private final List<Part> removedParts = new ArrayList<>();
-  private final Map<Target, Content> newParts = new LinkedHashMap<>();
-  private Map<Integer, WriteProtocol.RollupError> rollupErrors = Map.of();
+  private final Map<Target, Source> newParts = new LinkedHashMap<>();
+  private final Map<Integer, WriteProtocol.RollupError> rollupErrors = new HashMap<>();
   private long sourceBytes;
   private int sourceSegmentCount;
 
@@ -262,7 +263,7 @@ public final class RewritePlan {
     }
     Target target = new Target(projectionId, sources.getFirst().day());
     checkState(
-        newParts.put(target, new Content(sources, loadNumbers.stream().sorted().toList())) == null,
+        newParts.put(target, new Source(sources, loadNumbers.stream().sorted().toList())) == null,
         "%s is repeated",
         target);
     for (Part source : sources) {
@@ -299,53 +300,104 @@ public final class RewritePlan {
   /** Returns the new parts, and builds only those that {@code built} lacks. */
   public List<Part> buildParts(
       WriteJob job, CatalogState state, BuiltParts built, QueryContext context) {
-    List<Part> parts = new ArrayList<>();
-
     Set<Integer> projectionIds =
         newParts.keySet().stream().map(Target::projectionId).collect(Collectors.toSet());
-    TableSchema schema =
-        state.getTable(job.getSchema().id()).createBuildSchema(projectionIds::contains);
-    Shuffle shuffle = new Shuffle(job, schema.withRestorableColumns());
+    Table table = state.getTable(job.getSchema().id());
+    TableSchema schema = table.createBuildSchema(projectionIds::contains);
+    RollupSources rollupSources = new RollupSources(state, table);
+    List<Part> parts = new ArrayList<>();
+    List<Target> pending = new ArrayList<>();
     newParts.forEach((target, content) -> {
       List<Part> reused = built.partsByDerivation.get(new Derivation(target, content));
-      Projection.Rollup rollup = findAggregatedRollup(schema, target, content);
-      if (reused != null) {
-        parts.addAll(reused);
-      } else if (rollup != null) {
-        var groups = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
-        shuffle.addAggregation(
-            content.sources,
-            content.loadNumbers,
-            List.of(new WriteProtocol.Derivation(rollup.id(), groups, List.of())),
-            state,
-            context);
+      if (reused == null) {
+        pending.add(target);
       } else {
-        content.sources.forEach(source ->
-            shuffle.addPart(source, content.loadNumbers, target.projectionId, state, context));
+        parts.addAll(reused);
       }
     });
-    for (Part part :
-        shuffle.buildParts(
-            (projectionId, day) ->
-                requireNonNull(newParts.get(new Target(projectionId, day))).loadNumbers,
-            false,
-            context)) {
-      Target target = new Target(part.projectionId(), part.day());
-      built
-          .partsByDerivation
-          .computeIfAbsent(
-              new Derivation(target, requireNonNull(newParts.get(target))), _ -> new ArrayList<>())
-          .add(part);
-      parts.add(part);
+    rollupErrors.clear();
+    while (!pending.isEmpty()) {
+      List<Target> targets = selectFinest(pending, rollupSources);
+      pending.removeAll(Set.copyOf(targets));
+      Shuffle shuffle = new Shuffle(job, schema.withRestorableColumns());
+      addTargets(targets, schema, rollupSources, shuffle, state, context);
+      List<Part> added =
+          shuffle.buildParts(
+              (projectionId, day) -> getContent(new Target(projectionId, day)).loadNumbers(),
+              false,
+              context);
+      for (Part part : added) {
+        Target target = new Target(part.projectionId(), part.day());
+        built
+            .partsByDerivation
+            .computeIfAbsent(new Derivation(target, getContent(target)), _ -> new ArrayList<>())
+            .add(part);
+      }
+      parts.addAll(added);
+      rollupSources.addParts(added);
+      rollupErrors.putAll(shuffle.collectRollupErrors());
     }
-    rollupErrors = shuffle.collectRollupErrors();
     return parts;
+  }
+
+  private Source getContent(Target target) {
+    return requireNonNull(newParts.get(target));
+  }
+
+  /** Returns the targets that no finer rollup among {@code pending} could feed; at least one. */
+  private List<Target> selectFinest(List<Target> pending, RollupSources rollupSources) {
+    Map<Integer, List<Target>> derivedByDay =
+        pending.stream().filter(this::readsBaseLayout).collect(Collectors.groupingBy(Target::day));
+    List<Target> finest =
+        pending.stream()
+            .filter(target ->
+                derivedByDay.getOrDefault(target.day, List.of()).stream()
+                    .noneMatch(
+                        other -> rollupSources.canDerive(other.projectionId, target.projectionId)))
+            .toList();
+    return finest.isEmpty() ? List.copyOf(pending) : finest;
+  }
+
+  private boolean readsBaseLayout(Target target) {
+    return getContent(target).parts().getFirst().projectionId() == Projection.BASE_ID;
+  }
+
+  private void addTargets(
+      List<Target> targets,
+      TableSchema schema,
+      RollupSources rollupSources,
+      Shuffle shuffle,
+      CatalogState state,
+      QueryContext context) {
+    Map<Source, List<WriteProtocol.Derivation>> derivationsBySource = new LinkedHashMap<>();
+    for (Target target : targets) {
+      Source content = getContent(target);
+      Projection.Rollup rollup = findAggregatedRollup(schema, target, content);
+      if (rollup == null) {
+        content
+            .parts()
+            .forEach(source ->
+                shuffle.addPart(
+                    source, content.loadNumbers(), target.projectionId, state, context));
+        continue;
+      }
+      for (RollupSources.Input input : rollupSources.chooseInputs(rollup, content)) {
+        derivationsBySource
+            .computeIfAbsent(input.source(), _ -> new ArrayList<>())
+            .add(new WriteProtocol.Derivation(rollup.id(), input.output(), List.of()));
+      }
+    }
+    derivationsBySource.forEach((source, derivations) ->
+        Lists.partition(derivations, MAX_ROLLUPS_PER_SCAN)
+            .forEach(shared ->
+                shuffle.addAggregation(
+                    source.parts(), source.loadNumbers(), shared, state, context)));
   }
 
   /** Returns the target if it is a rollup of base rows, which the kernels of queries compute. */
   private static Projection.@Nullable Rollup findAggregatedRollup(
-      TableSchema schema, Target target, Content content) {
-    Part source = content.sources.getFirst();
+      TableSchema schema, Target target, Source content) {
+    Part source = content.parts().getFirst();
     return source.projectionId() != Projection.BASE_ID || source.isStray()
         ? null
         : schema.projections().stream()

@@ -1,5 +1,7 @@
 package dev.skipline.ingest.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
@@ -8,6 +10,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.engine.aggregate.StoredStates;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.RowSorter;
@@ -75,7 +78,11 @@ record ProjectionLayout(
     for (DataType type :
         AggregateStates.getPartialTypes(
             new ScanOutput.Groups(rollup.keys(), rollup.aggregates()))) {
-      columns.add(new Column(columns.size() + 1, "column" + (columns.size() + 1), type));
+      columns.add(
+          new Column(
+              columns.size() + 1,
+              "column" + (columns.size() + 1),
+              StoredStates.getStoredType(type)));
     }
     List<Column> keys = new ArrayList<>(columns.subList(0, rollup.keys().size()));
     keys.sort(
@@ -87,6 +94,19 @@ record ProjectionLayout(
 
   private static List<Column> listColumns(TableSchema schema, List<List<Integer>> columnIds) {
     return columnIds.stream().flatMap(List::stream).distinct().map(schema::getColumn).toList();
+  }
+
+  /** Returns the columns of a rollup's aggregate; none if it shares those of an earlier one. */
+  List<Column> listStateColumns(int aggregateIndex) {
+    return columns.subList(countColumns(aggregateIndex), countColumns(aggregateIndex + 1));
+  }
+
+  private int countColumns(int aggregateCount) {
+    Projection.Rollup definition = requireNonNull(rollup);
+    return AggregateStates.getPartialTypes(
+            new ScanOutput.Groups(
+                definition.keys(), definition.aggregates().subList(0, aggregateCount)))
+        .size();
   }
 
   /** Returns the columns of a run: the slot, the stored columns, and for an index the hash. */

@@ -17,6 +17,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.aggregate.StoredStates;
 import dev.skipline.engine.group.ValueHashes;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
@@ -132,7 +133,9 @@ final class RollupAggregation {
                 new PackedSource(
                     layout.listRunColumns(),
                     batches.stream()
-                        .map(groups -> packer.packBatch(decodeKeys(groups, codesByKey)))
+                        .map(groups ->
+                            packer.packBatch(
+                                StoredStates.encodeBatch(decodeKeys(groups, codesByKey))))
                         .toList())));
   }
 

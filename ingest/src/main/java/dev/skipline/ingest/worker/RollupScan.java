@@ -9,10 +9,8 @@ import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
-import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.aggregate.Aggregator;
-import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.aggregate.StoredStates;
 import dev.skipline.engine.scan.GroupScanner;
 import dev.skipline.ingest.worker.WriteProtocol.AggregatedRows;
 import dev.skipline.ingest.worker.WriteProtocol.Derivation;
@@ -35,9 +33,6 @@ final class RollupScan {
   static final long MAX_GROUP_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   static final long MEMORY_BYTES = 3 * MAX_GROUP_BYTES;
-
-  private static final RollupError SOURCE_ERROR =
-      new RollupError(SqlState.SERIALIZATION_FAILURE, "the rollup that feeds it has failed");
 
   /** Receives the runs. */
   interface RunWriter {
@@ -66,7 +61,10 @@ final class RollupScan {
                   derivation.output(),
                   MAX_GROUP_BYTES,
                   memory,
-                  groups -> writeGroups(derivation, groups))) {
+                  groups ->
+                      writer.writeRun(
+                          derivation.projectionId(),
+                          groups.stream().map(StoredStates::encodeBatch).toList()))) {
         session.getCancellation().addListener(scanner.getCancellation()::cancel);
         for (SegmentRows source : rows.segments()) {
           try (Segment segment = store.openSegment(source.file().id())) {
@@ -92,30 +90,6 @@ final class RollupScan {
             Column.LOAD_NUMBER.toReference(), LongDomain.ofKeys(Longs.toArray(loadNumbers)));
   }
 
-  private void writeGroups(Derivation derivation, List<Batch> groups) {
-    writer.writeRun(derivation.projectionId(), groups);
-    for (Derivation coarser : derivation.coarser()) {
-      try {
-        writeGroups(coarser, mergeGroups((ScanOutput.MergedGroups) coarser.output(), groups));
-      } catch (SqlException failure) {
-        recordError(coarser, failure);
-      }
-    }
-  }
-
-  private static List<Batch> mergeGroups(ScanOutput.MergedGroups output, List<Batch> groups) {
-    try (MemoryBudget memory = createBudget();
-        Aggregator aggregator = new Aggregator(output, memory)) {
-      return TaskMemory.callBound(
-          memory,
-          () -> {
-            groups.forEach(
-                batch -> aggregator.addInput(id -> batch.getColumn(id - 1), batch.rowCount()));
-            return aggregator.buildPartialBatches();
-          });
-    }
-  }
-
   /**
    * Throws {@code failure} unless the rollup itself caused it. The budget is this task's own, so
    * exceeding it does not depend on other work.
@@ -127,13 +101,5 @@ final class RollupScan {
     errors.putIfAbsent(
         derivation.projectionId(),
         new RollupError(failure.getState(), requireNonNull(failure.getMessage())));
-    recordConsequence(derivation);
-  }
-
-  private void recordConsequence(Derivation failed) {
-    for (Derivation coarser : failed.coarser()) {
-      errors.putIfAbsent(coarser.projectionId(), SOURCE_ERROR);
-      recordConsequence(coarser);
-    }
   }
 }

@@ -139,7 +139,7 @@ public final class WriteProtocol {
   /**
    * How the groups of a rollup follow from the rows of a source.
    *
-   * @param coarser the rollups whose source these groups are
+   * @param coarser always empty; protocol 4 requires it
    */
   public record Derivation(int projectionId, ScanOutput output, List<Derivation> coarser) {}
 

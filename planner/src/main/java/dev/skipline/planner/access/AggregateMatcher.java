@@ -395,7 +395,7 @@ final class AggregateMatcher {
   private @Nullable List<Expression> selectBranchStates(
       AggregateCall aggregate, List<Expression> values) {
     if (values.size() != 1
-        || !AggregateStates.isCompact(aggregate)
+        || !AggregateStates.isBounded(aggregate)
         || !(values.getFirst() instanceof Call call && call.function().equals("case"))) {
       return null;
     }

@@ -1,13 +1,21 @@
 package dev.skipline.planner.access;
 
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TimeBucket;
+import dev.skipline.core.filter.TimeSteps;
 import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TimeZones;
 import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.engine.aggregate.StoredStates;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.Part;
@@ -21,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +39,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RollupMatcher {
 
+  /** A joined column with more time zones is not examined. */
+  private static final int MAX_ZONE_COUNT = 64;
+
+  /** Each query asks again about the same keys of the catalog's rollups. */
+  private static final LoadingCache<Expression, Optional<TimeBucket>> BUCKETS_BY_KEY =
+      Caffeine.newBuilder().weakKeys().build(key -> Optional.ofNullable(TimeBucket.of(key)));
+
   private final List<Expression> keys;
   private final List<AggregateCall> aggregates;
-  private final List<DataType> storedTypes;
+  private final List<DataType> partialTypes;
 
   /** The keys that are buckets of the time column, by their stored column. */
   private final Map<Expression.ColumnReference, TimeBucket> buckets = new LinkedHashMap<>();
@@ -45,32 +61,55 @@ public final class RollupMatcher {
 
   private final long maxTime;
 
+  /** Null if a rewritten expression must hold for every stored row. */
+  private @Nullable TimeSteps steps;
+
+  private LongDomain validTimes = UnansweredRows.ALL_TIMES;
+
   public RollupMatcher(Projection.Rollup rollup, Table table) {
     this(rollup.keys(), rollup.aggregates(), table);
   }
 
   public RollupMatcher(List<Expression> keys, List<AggregateCall> aggregates, Table table) {
     Integer timeColumnId = table.schema().timeColumnId();
-    NavigableMap<Integer, List<Part>> days = table.getParts(Projection.BASE_ID).getCalendarDays();
-    minTime =
-        days.isEmpty()
-            ? 0
-            : Collections.min(days.firstEntry().getValue(), Comparator.comparingLong(Part::minTime))
-                .minTime();
-    maxTime =
-        days.isEmpty()
-            ? 0
-            : Collections.max(days.lastEntry().getValue(), Comparator.comparingLong(Part::maxTime))
-                .maxTime();
+    long[] timeBounds = findCalendarBounds(table).bounds();
+    minTime = timeBounds[0];
+    maxTime = timeBounds[1];
     this.keys = keys;
     this.aggregates = aggregates;
-    storedTypes = AggregateStates.getPartialTypes(new ScanOutput.Groups(keys, aggregates));
+    partialTypes = AggregateStates.getPartialTypes(new ScanOutput.Groups(keys, aggregates));
     for (int i = 0; i < keys.size(); i++) {
-      TimeBucket bucket = TimeBucket.of(keys.get(i));
+      TimeBucket bucket = requireNonNull(BUCKETS_BY_KEY.get(keys.get(i))).orElse(null);
       if (bucket != null && Objects.equals(bucket.column().column(), timeColumnId)) {
         buckets.put(getStoredColumn(i), bucket);
       }
     }
+  }
+
+  /** Returns the range of the times outside stray parts; an arbitrary time if there are none. */
+  static LongDomain findCalendarBounds(Table table) {
+    NavigableMap<Integer, List<Part>> days = table.getParts(Projection.BASE_ID).getCalendarDays();
+    return days.isEmpty()
+        ? LongDomain.ofRange(0, 0)
+        : LongDomain.ofRange(
+            Collections.min(days.firstEntry().getValue(), Comparator.comparingLong(Part::minTime))
+                .minTime(),
+            Collections.max(days.lastEntry().getValue(), Comparator.comparingLong(Part::maxTime))
+                .maxTime());
+  }
+
+  /**
+   * Also rewrites functions of time that change within some buckets, and returns this matcher. Its
+   * results then hold only for {@link #getValidTimes}.
+   */
+  public RollupMatcher allowSteps(TimeSteps querySteps) {
+    steps = querySteps;
+    return this;
+  }
+
+  /** Returns the times of the buckets for which all rewritten expressions so far hold. */
+  public LongDomain getValidTimes() {
+    return validTimes;
   }
 
   Map<Expression.ColumnReference, TimeBucket> getBuckets() {
@@ -78,7 +117,7 @@ public final class RollupMatcher {
   }
 
   private Expression.ColumnReference getStoredColumn(int index) {
-    return new Expression.ColumnReference(index + 1, storedTypes.get(index));
+    return new Expression.ColumnReference(index + 1, partialTypes.get(index));
   }
 
   /** Returns an equal-valued expression over the rollup's keys, or null if there is none. */
@@ -104,12 +143,94 @@ public final class RollupMatcher {
         return coarsened;
       }
     }
+    Expression stepped =
+        isExact && call.type().hasDistinctEqualValues() ? null : rewriteOverSteps(call);
+    if (stepped != null) {
+      return stepped;
+    }
     List<Expression> arguments =
         rewriteExpressions(
             call.arguments(), FunctionProperties.requiresExactArguments(call, isExact));
-    return arguments == null
-        ? rewriteOverBins(call)
-        : new Expression.Call(call.function(), arguments, call.type());
+    if (arguments != null) {
+      return new Expression.Call(call.function(), arguments, call.type());
+    }
+    Expression binned = rewriteOverBins(call);
+    return binned != null ? binned : rewriteInJoinedZones(call);
+  }
+
+  /** Returns a function of time alone for the start of a bucket, and narrows the valid times. */
+  private @Nullable Expression rewriteOverSteps(Expression.Call call) {
+    for (var stored : buckets.entrySet()) {
+      TimeBucket bucket = stored.getValue();
+      LongDomain times =
+          steps != null
+                  && bucket.hasUtcStarts()
+                  && Expressions.collectColumns(call).equals(Set.of(bucket.column()))
+              ? steps.findConstantTimes(call, bucket)
+              : LongDomain.EMPTY;
+      Expression rewritten =
+          times.isEmpty() ? null : bucket.rewriteAtStart(call, stored.getKey(), minTime, maxTime);
+      if (rewritten != null) {
+        validTimes = validTimes.intersect(times);
+        return rewritten;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Rewrites a function of the local time in a zone that a join supplies, if it is constant within
+   * the buckets in each of the joined zones.
+   */
+  private @Nullable Expression rewriteInJoinedZones(Expression.Call call) {
+    Expression.Call zone = buckets.isEmpty() ? null : findJoinedZone(call);
+    Expression storedZone = zone == null ? null : rewriteExpression(zone);
+    if (zone == null
+        || storedZone == null
+        || !(zone.arguments().getFirst() instanceof Expression.Constant(List<?> names, _))
+        || names.size() > MAX_ZONE_COUNT) {
+      return null;
+    }
+    // No row may have an unknown zone, so that must not raise an error here.
+    List<Expression> variants = new ArrayList<>();
+    for (Object name : names) {
+      if (name instanceof String text && TimeZones.findZone(text) != null) {
+        Expression constant = new Expression.Constant(text, zone.type());
+        variants.add(Expressions.rewrite(call, node -> node.equals(zone) ? constant : null));
+      }
+    }
+    for (var stored : buckets.entrySet()) {
+      TimeBucket bucket = stored.getValue();
+      if (!variants.isEmpty()
+          && variants.stream()
+              .allMatch(
+                  variant -> bucket.rewrite(variant, stored.getKey(), minTime, maxTime) != null)) {
+        Expression start =
+            bucket.rewriteAtStart(bucket.column(), stored.getKey(), minTime, maxTime);
+        return start == null
+            ? null
+            : Expressions.rewrite(
+                call,
+                node ->
+                    node.equals(zone) ? storedZone : node.equals(bucket.column()) ? start : null);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the joined zone of a local time that is an argument of {@code call}, or null. */
+  private static Expression.@Nullable Call findJoinedZone(Expression.Call call) {
+    for (Expression argument : call.arguments()) {
+      if (argument instanceof Expression.Call local
+          && local.function().equals("timezone")
+          && local.arguments().getFirst() instanceof Expression.Call zone
+          && zone.function().equals("subscript")
+          && call.arguments().stream()
+              .allMatch(other -> other.equals(local) || other instanceof Expression.Constant)) {
+        return zone;
+      }
+    }
+    return null;
   }
 
   /** Returns {@code call} over a bin or prefix of its column in which it is constant, or null. */
@@ -181,6 +302,9 @@ public final class RollupMatcher {
     List<Integer> indexes = AggregateStates.findStateColumns(aggregate, aggregates);
     return indexes == null
         ? null
-        : indexes.stream().<Expression>map(index -> getStoredColumn(keys.size() + index)).toList();
+        : indexes.stream()
+            .map(index -> keys.size() + index)
+            .map(index -> StoredStates.createReader(index + 1, partialTypes.get(index)))
+            .toList();
   }
 }

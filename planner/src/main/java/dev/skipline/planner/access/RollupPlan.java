@@ -6,6 +6,7 @@ import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TimeBucket;
+import dev.skipline.core.filter.TimeSteps;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
@@ -56,19 +57,24 @@ public record RollupPlan(List<Step> steps, Filter remainingFilter) {
         new UnansweredRows(table, window.timeColumn(), window.extendOverGaps(table));
     Set<Expression.ColumnReference> keyColumns = Expressions.collectColumns(window.remainder());
     groups.keys().forEach(key -> keyColumns.addAll(Expressions.collectColumns(key)));
+    TimeSteps timeSteps = window.createSteps(table);
     for (int i = 0; i < rollups.size() && !unanswered.getTimes().isEmpty(); i++) {
       Projection.Rollup rollup = rollups.get(i);
       if (!readsAll(rollup.keys(), keyColumns)) {
         continue;
       }
-      RollupMatcher matcher = new RollupMatcher(rollup, table);
+      RollupMatcher matcher = new RollupMatcher(rollup, table).allowSteps(timeSteps);
       ScanOutput.MergedGroups output = matcher.rewriteGroups(groups);
       Expression storedPredicate =
           output == null ? null : matcher.rewriteExpression(window.remainder());
       if (output == null || storedPredicate == null || rollup.isOutdated()) {
         continue;
       }
-      Coverage coverage = findCoverage(matcher, window.timeColumn(), unanswered.getTimes());
+      Coverage coverage =
+          findCoverage(
+              matcher,
+              window.timeColumn(),
+              unanswered.getTimes().intersect(matcher.getValidTimes()));
       if (coverage.times().isEmpty()) {
         continue;
       }

@@ -40,14 +40,15 @@ final class UnusedRollups {
     if (rollup.isOutdated()) {
       return "a function or time zone rule has changed since it was built";
     }
-    RollupMatcher matcher = new RollupMatcher(rollup, table);
+    WindowedPredicate window = WindowedPredicate.of(table, query.predicate());
+    RollupMatcher matcher = new RollupMatcher(rollup, table).allowSteps(window.createSteps(table));
     IntFunction<String> names = id -> table.schema().getColumn(id).name();
     for (Expression key : groups.keys()) {
       if (matcher.rewriteExpression(key) == null) {
         return "its keys do not determine the key " + PlanFormatter.formatExpression(key, names);
       }
     }
-    Expression predicate = WindowedPredicate.of(table, query.predicate()).remainder();
+    Expression predicate = window.remainder();
     if (matcher.rewriteExpression(predicate) == null) {
       Expression unmatched =
           Expressions.splitConjuncts(predicate).stream()

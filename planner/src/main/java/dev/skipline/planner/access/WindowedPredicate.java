@@ -6,6 +6,7 @@ import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.filter.TimeSteps;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.PartSet;
@@ -49,6 +50,19 @@ public record WindowedPredicate(
   /** See {@link UnansweredRows#extendOverGaps}. */
   public LongDomain extendOverGaps(Table table) {
     return UnansweredRows.extendOverGaps(table, this);
+  }
+
+  /** Returns the steps of functions of time for the rows of {@code table} in this window. */
+  public TimeSteps createSteps(Table table) {
+    long[] bounds = findStoredTimes(table).bounds();
+    return bounds.length == 0
+        ? new TimeSteps(0, 0)
+        : new TimeSteps(bounds[0], bounds[bounds.length - 1]);
+  }
+
+  /** Returns the times of this window within the range of those outside stray parts. */
+  public LongDomain findStoredTimes(Table table) {
+    return times.intersect(RollupMatcher.findCalendarBounds(table));
   }
 
   /** Omits the overflow checks that no time in {@code table} needs. */

@@ -7,6 +7,8 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.filter.TimeSteps;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Timestamps;
@@ -43,6 +45,9 @@ public record GroupTemplate(
   public static final int MAX_KEYS = 8;
   public static final int MAX_AGGREGATES = 24;
 
+  /** The least share of a query's time range in which its keys are constant within the buckets. */
+  private static final double MIN_VALID_SHARE = 0.8;
+
   /** The time buckets of learned rollups. Each is a multiple of the later ones. */
   private static final List<Long> BUCKET_WIDTHS =
       LongStream.of(24 * 60, 60, 30, 15, 5, 1).map(TimeUnit.MINUTES::toMicros).boxed().toList();
@@ -61,11 +66,15 @@ public record GroupTemplate(
     if (keys.size() > MAX_KEYS || aggregates.size() > MAX_AGGREGATES) {
       return null;
     }
+    TimeSteps steps = window.createSteps(table);
+    LongDomain times = window.findStoredTimes(table);
     for (long width : collector.readsTime() ? BUCKET_WIDTHS : BUCKET_WIDTHS.subList(0, 1)) {
       GroupTemplate template = new GroupTemplate(table.schema().id(), keys, aggregates, width);
-      RollupMatcher matcher = template.createMatcher(table);
+      RollupMatcher matcher = template.createMatcher(table).allowSteps(steps);
       if (matcher.rewriteGroups(groups) != null
-          && matcher.rewriteExpression(window.remainder()) != null) {
+          && matcher.rewriteExpression(window.remainder()) != null
+          && times.intersect(matcher.getValidTimes()).measureLength()
+              >= MIN_VALID_SHARE * times.measureLength()) {
         return template;
       }
     }

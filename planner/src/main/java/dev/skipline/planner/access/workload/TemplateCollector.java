@@ -137,7 +137,7 @@ final class TemplateCollector {
   private boolean addBranches(AggregateCall call) {
     if (call.arguments().size() != 1
         || !call.filter().equals(Expression.TRUE)
-        || !AggregateStates.isCompact(call)
+        || !AggregateStates.isBounded(call)
         || !(call.arguments().getFirst()
             instanceof Call(String function, List<Expression> arguments, _))
         || !function.equals("case")) {
