@@ -1,6 +1,8 @@
 package dev.skipline.broker.table;
 
 import dev.skipline.broker.cache.GroupCollector;
+import dev.skipline.broker.cache.JoinInputs;
+import dev.skipline.broker.cache.PeriodResults;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.IndexReader;
@@ -132,12 +134,25 @@ public final class TableReader {
       return new ChargedCursor(hotRows, context.getMemory());
     }
     scanner.storage().checkAdmission(context);
+    Optional<List<Batch>> series = readPeriods();
+    if (series.isPresent()) {
+      return new ChargedCursor(series.get(), context.getMemory());
+    }
     AccessPlan plan = planner.planAccess(baseReads);
     if (query.output() instanceof ScanOutput.Rows rows) {
       return RowCursor.open(scanner, IndexReader.selectReads(scanner, plan, rows), rows);
     }
     List<Batch> batches = readGroups(plan, context.isPruningEnabled());
     return keptPartials != null ? keptPartials : new ChargedCursor(batches, context.getMemory());
+  }
+
+  private Optional<List<Batch>> readPeriods() {
+    if (!context.isCacheEnabled() || !PeriodResults.hasLargeStates(query.output())) {
+      return Optional.empty();
+    }
+    var statistics = new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context);
+    return new PeriodResults(scanner, cache, query, other -> collectGroups(other, false))
+        .readGroups(columnId -> statistics.describeColumn(query.table(), columnId).distinctCount());
   }
 
   private List<Batch> readGroups(AccessPlan plan, boolean prunesGroups) {

@@ -3,10 +3,19 @@ package dev.skipline.catalog.placement;
 import dev.skipline.storage.part.BucketLayout;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One of the {@code count} hash buckets of an index. */
 public record Bucket(int projectionId, int index, int count) {
+  /**
+   * Returns a bucket for the parts of a small rollup, which {@code dayCount} consecutive days
+   * share. Only writers use it: those parts are repaired and moved like any others.
+   */
+  public static Bucket ofRollupDays(int projectionId, int day, int dayCount) {
+    return new Bucket(Objects.hash(projectionId, Math.floorDiv(day, dayCount), dayCount), 0, 1);
+  }
+
   /** Returns the bucket of a segment of {@code part}, or null if the part has no buckets. */
   public static @Nullable Bucket ofSegment(Part part, int segment) {
     BucketLayout layout = part.buckets();

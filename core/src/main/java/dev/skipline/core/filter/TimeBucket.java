@@ -9,6 +9,7 @@ import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.function.FloorQuotient;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Decimals;
+import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -96,8 +97,20 @@ public final class TimeBucket {
   }
 
   /** Returns the times with the same key as {@code time}; maybe none if that key overflows. */
-  LongDomain findBucketTimes(long time) {
+  public LongDomain findBucketTimes(long time) {
     return findTimes(findKeys(LongDomain.ofRange(time, time)));
+  }
+
+  /** Returns the bucket of {@code time} or, if that is short, all that overlap its UTC day. */
+  public Coverage findPeriod(long time) {
+    long dayLength = column.type().kind() == TypeKind.DATE ? 1 : Timestamps.MICROS_PER_DAY;
+    long dayStart = time - Math.floorMod(time, dayLength);
+    LongDomain keys =
+        findKeys(
+            2 * findBucketTimes(time).measureLength() > dayLength
+                ? LongDomain.ofRange(time, time)
+                : LongDomain.ofRange(dayStart, dayStart + dayLength - 1));
+    return new Coverage(keys, findTimes(keys));
   }
 
   /** Returns a superset of the keys of {@code times}. */

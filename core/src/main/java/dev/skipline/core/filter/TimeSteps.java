@@ -1,5 +1,6 @@
 package dev.skipline.core.filter;
 
+import java.util.concurrent.TimeUnit;
 import dev.skipline.core.expression.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +15,9 @@ import java.util.Optional;
  */
 public final class TimeSteps {
   private static final int MAX_STEP_COUNT = 100;
+
+  /** The base layout is divided by hour, so a scan for shorter steps would skip too little. */
+  private static final long MIN_STEP_MICROS = TimeUnit.HOURS.toMicros(4);
 
   /** The steps of one function, from {@link #minTime} on, as far as they have been needed. */
   private record Function(TimeBucket bucket, List<LongDomain> steps) {}
@@ -52,8 +56,11 @@ public final class TimeSteps {
         function.steps.add(function.bucket.findBucketTimes(time));
       }
       LongDomain step = function.steps.get(index);
-      LongDomain whole = buckets.cover(step).times();
-      if (!step.contains(time) || whole.isEmpty() || predictsManySteps(step, index)) {
+      LongDomain whole =
+          step.contains(time) && index < MAX_STEP_COUNT && isLong(step)
+              ? buckets.cover(step).times()
+              : LongDomain.EMPTY;
+      if (whole.isEmpty()) {
         return LongDomain.EMPTY;
       }
       constantTimes = constantTimes.union(whole);
@@ -62,9 +69,8 @@ public final class TimeSteps {
     return constantTimes;
   }
 
-  private boolean predictsManySteps(LongDomain step, int index) {
-    long[] bounds = step.bounds();
-    double length = (double) bounds[bounds.length - 1] - (double) bounds[0] + 1;
-    return index == MAX_STEP_COUNT || MAX_STEP_COUNT * length < (double) maxTime - (double) minTime;
+  private boolean isLong(LongDomain step) {
+    return step.measureLength()
+        >= Math.max(MIN_STEP_MICROS, ((double) maxTime - (double) minTime) / MAX_STEP_COUNT);
   }
 }

@@ -41,6 +41,11 @@ import org.jspecify.annotations.Nullable;
 /** The second phase of a {@link Shuffle}: has the segments built, and writes the manifests. */
 final class PartBuilder {
 
+  /** The size up to which days of a rollup share their nodes. Reading it takes about 1 ms. */
+  private static final long COLOCATED_ROLLUP_BYTES = 8 << 20;
+
+  private static final int MAX_COLOCATED_DAY_COUNT = 32;
+
   private final WriteJob job;
   private final TableSchema schema;
   private final Shuffle.LoadNumbers loadNumbers;
@@ -148,7 +153,7 @@ final class PartBuilder {
     BucketLayout buckets = group.buckets();
     Bucket bucket =
         buckets == null
-            ? null
+            ? findRollupBucket(projectionId, group)
             : new Bucket(projectionId, buckets.getBucket(taskIndex), buckets.bucketCount());
     while (true) {
       recovery.replaceStalledNodes();
@@ -214,6 +219,24 @@ final class PartBuilder {
             lostSource.reason());
       }
     }
+  }
+
+  /**
+   * Keeps consecutive days of a small learned rollup on the same nodes, since a request costs more
+   * than reading them. Returns null for any other part.
+   */
+  private @Nullable Bucket findRollupBucket(int projectionId, BuildPlanner.Group group) {
+    Table table = job.findCurrentTable();
+    long dayCount = COLOCATED_ROLLUP_BYTES * group.days().size() / (1 + group.taskWeight());
+    return dayCount > 1
+            && table != null
+            && table.isLearned(projectionId)
+            && ProjectionLayout.of(schema, projectionId).rollup() != null
+        ? Bucket.ofRollupDays(
+            projectionId,
+            group.days().getLast(),
+            (int) Long.highestOneBit(Math.min(dayCount, MAX_COLOCATED_DAY_COUNT)))
+        : null;
   }
 
   /** Returns the hash ranges of the tasks that have built a segment of {@code day}. */

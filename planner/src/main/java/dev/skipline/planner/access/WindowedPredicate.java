@@ -1,7 +1,10 @@
 package dev.skipline.planner.access;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
@@ -9,8 +12,10 @@ import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TimeSteps;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.DataType;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -45,6 +50,36 @@ public record WindowedPredicate(
       }
     }
     return new WindowedPredicate(time, times, Expressions.combineConjuncts(otherConjuncts));
+  }
+
+  public WindowedPredicate withTimes(LongDomain newTimes) {
+    return new WindowedPredicate(timeColumn, newTimes, remainder);
+  }
+
+  /** Inverts {@link #of}, for a table with a time column. */
+  public Expression createPredicate() {
+    Expression time = requireNonNull(timeColumn);
+    ExpressionFactory factory = new ExpressionFactory(ZoneOffset.UTC, 0);
+    Expression isNull = factory.createCall("is_null", time);
+    List<Expression> alternatives = new ArrayList<>();
+    long[] bounds = times.bounds();
+    for (int index = 0; index < bounds.length; index += 2) {
+      List<Expression> conjuncts = new ArrayList<>();
+      conjuncts.add(
+          bounds[index] == Long.MIN_VALUE
+              ? factory.createCall("not", isNull)
+              : factory.createCall(
+                  ">=", time, new Expression.Constant(bounds[index], time.type())));
+      if (bounds[index + 1] != Long.MAX_VALUE) {
+        conjuncts.add(
+            factory.createCall(
+                "<=", time, new Expression.Constant(bounds[index + 1], time.type())));
+      }
+      alternatives.add(Expressions.combineConjuncts(conjuncts));
+    }
+    alternatives.add(times.includesNull() ? isNull : Expression.FALSE);
+    return Expressions.combineConjuncts(
+        List.of(new Expression.Call("or", alternatives, DataType.BOOLEAN), remainder));
   }
 
   /** See {@link UnansweredRows#extendOverGaps}. */
