@@ -40,6 +40,8 @@ final class CompatibilityChanges {
           List.of(
               "CREATE INDEX orders_by_id ON drafts (id)",
               "CREATE MATERIALIZED VIEW shops AS SELECT shop, count(*) FROM drafts GROUP BY 1",
+              "CREATE TABLE durations AS SELECT id * 10 AS seconds FROM drafts",
+              "CREATE MATERIALIZED VIEW minutes AS SELECT sum(seconds / 60.0) FROM durations",
               "SET TIME ZONE 'Asia/Tokyo'",
               "CREATE VIEW early (number, site) AS SELECT id, shop FROM drafts WHERE sold AT TIME ZONE 'UTC' < '2027-01-05 12:00'",
               "CREATE VIEW dropped AS SELECT 1",
@@ -83,6 +85,13 @@ final class CompatibilityChanges {
             .containsExactly("1|10");
         assertThat(TestCluster.queryRows(connection, "SELECT shop, count FROM shops ORDER BY 1"))
             .containsExactly("10|1", "30|1");
+        // An archive from before rollups stored NUMERIC states lacks the view.
+        for (String view :
+            TestCluster.queryRows(
+                connection, "SELECT 'minutes' WHERE to_regclass('minutes') IS NOT NULL")) {
+          assertThat(TestCluster.queryRows(connection, "TABLE " + view))
+              .containsExactly("0.50000000000000000000");
+        }
         assertThat(TestCluster.queryRows(connection, "TABLE staged")).isEmpty();
         assertThat(
                 TestCluster.queryRows(

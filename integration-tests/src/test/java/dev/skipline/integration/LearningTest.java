@@ -408,6 +408,32 @@ class LearningTest {
         .hasMessageContaining("with the unit");
   }
 
+  /** The view is far smaller than the table, so it is the source of every later build. */
+  @Test
+  void rollupsAreRebuiltFromAFinerRollup() throws Exception {
+    List<String> templates =
+        List.of(
+            PLAIN_ROLLUP,
+            "SELECT ts::date, count(DISTINCT amount / 50) FROM events WHERE plan <> 'p%d' GROUP BY 1",
+            "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY amount), max(device) FROM events WHERE kind = 'k%d'",
+            "SELECT plan, sum(amount / 7.0) FROM events WHERE site > %d GROUP BY 1");
+    waitUntilLearned(templates);
+    cluster.executeSql(
+        """
+        CREATE MATERIALIZED VIEW totals AS SELECT date_trunc('day', ts), site, kind, plan, count(*),
+          sum(amount), count(DISTINCT amount / 50) AS bin_count, mode() WITHIN GROUP (ORDER BY amount),
+          max(device), avg(amount / 7.0)
+        FROM events GROUP BY 1, 2, 3, 4
+        """);
+    cluster.executeSql("ALTER TABLE events DROP LOAD '" + loadRows(DAY_COUNT, 3000) + "'");
+    loadRows(2, 3000);
+    waitUntilLearned(templates);
+    verifyQueries(templates);
+    cluster.executeSql("DROP MATERIALIZED VIEW totals");
+    waitUntilLearned(templates);
+    verifyQueries(templates);
+  }
+
   @Test
   void onlyAdministratorsSeeLiteralsOfOtherQueries() throws Exception {
     String template =
