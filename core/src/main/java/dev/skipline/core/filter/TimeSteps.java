@@ -1,12 +1,12 @@
 package dev.skipline.core.filter;
 
-import java.util.concurrent.TimeUnit;
 import dev.skipline.core.expression.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the <i>steps</i> of monotonic functions of time: the sets of times with one value. {@code t
@@ -71,6 +71,7 @@ public final class TimeSteps {
 
   private boolean isLong(LongDomain step) {
     return step.measureLength()
-        >= Math.max(MIN_STEP_MICROS, ((double) maxTime - (double) minTime) / MAX_STEP_COUNT);
+        >= Math.max(
+            (double) MIN_STEP_MICROS, ((double) maxTime - (double) minTime) / MAX_STEP_COUNT);
   }
 }
