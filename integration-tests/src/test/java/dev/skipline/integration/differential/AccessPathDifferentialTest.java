@@ -124,7 +124,10 @@ class AccessPathDifferentialTest extends DifferentialTestBase {
     session.assertUsesProjections(
         "SELECT model, count(*) FROM events WHERE duration > 100 GROUP BY 1");
     session.setTimeZone("Asia/Kolkata");
-    session.assertUsesProjections("SELECT at::date, sum(price) FROM events GROUP BY 1");
+    // The base layout has the hour in which each local day begins.
+    session.assertUsesProjections("SELECT at::date, sum(price) FROM events GROUP BY 1", "hourly");
+    session.assertUsesProjections(
+        "SELECT extract(hour FROM at), sum(price) FROM events GROUP BY 1");
   }
 
   @Test
