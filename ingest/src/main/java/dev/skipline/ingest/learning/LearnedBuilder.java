@@ -1,7 +1,5 @@
 package dev.skipline.ingest.learning;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.catalog.CatalogClient;
@@ -9,17 +7,16 @@ import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.ingest.learning.BuildStep.Target;
+import dev.skipline.ingest.learning.BuildStep.Task;
 import dev.skipline.ingest.rewrite.Compactor;
-import dev.skipline.ingest.rewrite.RewritePlan;
-import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.access.LoadCoverage;
 import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.GroupTemplate;
@@ -32,13 +29,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,14 +48,8 @@ final class LearnedBuilder {
   /** One commit costs each storage node about this much CPU time. */
   private static final double STEP_NANOS_PER_NODE = 2e9;
 
-  /** A step may use this many times its predicted CPU time on a node, plus the following. */
-  private static final int CPU_LIMIT_FACTOR = 10;
-
-  /** Covers compilation and the fixed costs of small tasks. */
-  private static final double MIN_CPU_LIMIT_NANOS = 5e9;
-
-  /** One node may get this many times its even share of a step. */
-  private static final double MAX_IMBALANCE = 4;
+  /** A step waits for its slowest node in each phase, and the other steps use that time. */
+  private static final int MAX_RUNNING_STEP_COUNT = 4;
 
   /** Small loads are collected for this long, so that each does not get a part of every rollup. */
   private static final Duration SMALL_BUILD_INTERVAL = Duration.ofSeconds(30);
@@ -68,15 +58,8 @@ final class LearnedBuilder {
   private static final double SMALL_LOAD_SHARE = 1.0 / 16;
 
   private static final Duration LOST_FILE_CHECK_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration TARGET_CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_RETRY_DOUBLINGS = 8;
-
-  private record Target(int projectionId, int day) {}
-
-  /** The loads that one projection lacks in one day, and the base parts that hold them. */
-  private record Task(
-      Target target, List<Part> sources, Set<Long> loadNumbers, long rowCount, double cpuNanos) {}
 
   private record Failure(int count, long retryNanos) {}
 
@@ -84,6 +67,7 @@ final class LearnedBuilder {
   private final RpcClient client;
   private final QueryContext context;
   private final Benefits benefits;
+  private final Map<Thread, Set<Target>> runningSteps = new HashMap<>();
 
   /** A target that has failed is retried alone, so that it cannot fail others again. */
   private final Cache<Target, Failure> failures =
@@ -103,31 +87,71 @@ final class LearnedBuilder {
     this.benefits = benefits;
   }
 
-  /** Commits one step if one is due, and returns whether it did. */
-  boolean runStep(Table cachedTable) {
-    if (cachedTable.learnedProjections().isEmpty()) {
+  /** Starts one step if one is due and may run, and returns whether it did. */
+  boolean startStep(Table cachedTable) {
+    runningSteps.keySet().removeIf(thread -> !thread.isAlive());
+    if (cachedTable.learnedProjections().isEmpty()
+        || runningSteps.size() >= MAX_RUNNING_STEP_COUNT) {
       return false;
     }
     long tableId = cachedTable.schema().id();
     boolean checksFiles =
         recentFileChecks.asMap().putIfAbsent(tableId, true) == null
             && catalog.fetchClusterHealth().replication().unavailableFileCount() > 0;
-    if (!checksFiles
-        && listExpiredParts(cachedTable).isEmpty()
-        && planStep(catalog.getCachedState(), cachedTable).isEmpty()) {
+    if (!checksFiles && planStep(catalog.getCachedState(), cachedTable, false) == null) {
       return false;
     }
-    try (CatalogLease lease = catalog.readState()) {
-      CatalogState state = lease.getState();
-      Table table = state.getTable(tableId);
-      Set<Part> removedParts = new LinkedHashSet<>(listExpiredParts(table));
-      removedParts.addAll(checksFiles ? listLostParts(state, table) : List.of());
-      List<Task> tasks = removedParts.isEmpty() ? planStep(state, table) : List.of();
-      if (removedParts.isEmpty() && tasks.isEmpty()) {
-        return false;
+    // The state has the commit of every step that has left runningSteps.
+    CatalogLease lease = catalog.readState();
+    BuildStep step = null;
+    try {
+      step = planStep(lease.getState(), lease.getState().getTable(tableId), checksFiles);
+      if (step != null) {
+        BuildStep started = step;
+        runningSteps.put(
+            Thread.startVirtualThread(() -> runStep(started, lease)), step.collectTargets());
       }
-      commitStep(state, table, List.copyOf(removedParts), tasks);
-      return true;
+      return step != null;
+    } finally {
+      if (step == null) {
+        lease.close();
+      }
+    }
+  }
+
+  private @Nullable BuildStep planStep(CatalogState state, Table table, boolean checksFiles) {
+    Set<Part> removedParts = new LinkedHashSet<>(listExpiredParts(table));
+    removedParts.addAll(checksFiles ? listLostParts(state, table) : List.of());
+    removedParts.removeIf(part -> isRunning(Target.of(part)) || isDelayed(Target.of(part)));
+    List<Task> tasks = removedParts.isEmpty() ? planTasks(state, table) : List.of();
+    return removedParts.isEmpty() && tasks.isEmpty()
+        ? null
+        : new BuildStep(catalog, state, table, List.copyOf(removedParts), tasks);
+  }
+
+  private boolean isRunning(Target target) {
+    return runningSteps.values().stream().anyMatch(targets -> targets.contains(target));
+  }
+
+  private boolean isDelayed(Target target) {
+    Failure failure = failures.getIfPresent(target);
+    return failure != null && System.nanoTime() - failure.retryNanos < 0;
+  }
+
+  private void runStep(BuildStep step, CatalogLease lease) {
+    try (lease) {
+      step.commitParts(client, context);
+      failures.invalidateAll(step.collectTargets());
+      recentBuilds.put(step.table().schema().id(), true);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      FatalErrors.exitIfFatal(failure);
+      if (SqlException.from(failure).getState() != SqlState.SERIALIZATION_FAILURE) {
+        step.collectTargets().forEach(this::recordFailure);
+      }
+      LOGGER.warn(
+          "A build of learned parts of table {} failed and will be retried: {}",
+          step.table().schema().name(),
+          failure.toString());
     }
   }
 
@@ -169,7 +193,7 @@ final class LearnedBuilder {
    * Returns the next tasks. Projections go by their benefit per remaining work, so new loads come
    * first and a backfill runs to its end.
    */
-  private List<Task> planStep(CatalogState state, Table table) {
+  private List<Task> planTasks(CatalogState state, Table table) {
     if (!state.isLearning()
         || state.nodes().values().stream().filter(StorageNodeInfo::isWritable).count()
             < state.replicaCount()) {
@@ -200,14 +224,13 @@ final class LearnedBuilder {
     List<Task> step = new ArrayList<>();
     double cpuNanos = 0;
     for (Task task : tasks) {
-      Failure failure = failures.getIfPresent(task.target);
-      if (failure == null) {
-        cpuNanos += task.cpuNanos;
+      if (failures.getIfPresent(task.target()) == null) {
+        cpuNanos += task.cpuNanos();
         if (cpuNanos > maxNanos && !step.isEmpty()) {
           break;
         }
         step.add(task);
-      } else if (step.isEmpty() && System.nanoTime() - failure.retryNanos >= 0) {
+      } else if (step.isEmpty() && !isDelayed(task.target())) {
         return List.of(task);
       }
     }
@@ -234,7 +257,9 @@ final class LearnedBuilder {
         .missingLoadsByDay()
         .forEach((day, loadNumbers) -> {
           // The removal of a reserved load would discard the new part.
-          if (isExpected(learned, ages, day) && Collections.disjoint(loadNumbers, reservedLoads)) {
+          if (isExpected(learned, ages, day)
+              && !isRunning(new Target(learned.id(), day))
+              && Collections.disjoint(loadNumbers, reservedLoads)) {
             List<Part> sources =
                 table.getParts(Projection.BASE_ID).getDayParts(day).stream()
                     .filter(part -> !Collections.disjoint(loadNumbers, part.loadNumbers()))
@@ -251,105 +276,8 @@ final class LearnedBuilder {
             }
           }
         });
-    tasks.sort(Comparator.comparing(task -> task.target.day, Comparator.reverseOrder()));
+    tasks.sort(Comparator.comparing(task -> task.target().day(), Comparator.reverseOrder()));
     return tasks;
-  }
-
-  private void commitStep(
-      CatalogState state, Table table, List<Part> removedParts, List<Task> tasks) {
-    long startNanos = System.nanoTime();
-    long tableId = table.schema().id();
-    RewritePlan plan = new RewritePlan();
-    tasks.forEach(
-        task -> plan.derivePart(task.target.projectionId, task.sources, task.loadNumbers));
-    QueryContext stepContext = new QueryContext(false, false, context.getMemory());
-    CompletableFuture<Boolean> stepEnd = new CompletableFuture<>();
-    Thread.startVirtualThread(() -> watchStep(tableId, tasks, stepContext, stepEnd));
-    try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
-      job.setCpuLimit(computeCpuLimit(state, table, tasks));
-      List<Part> parts = plan.buildParts(job, state, stepContext);
-      // A projection that was dropped or banned meanwhile must not fail the others.
-      Predicate<Part> isAccepted = part -> acceptsParts(tableId, part.projectionId());
-      job.commitWrite(
-          Commit.of(
-                  job.getWriteId(),
-                  table.schema(),
-                  removedParts.stream().filter(isAccepted).toList(),
-                  parts.stream().filter(isAccepted).toList())
-              .withRowRevisions(state),
-          stepContext);
-      LOGGER.info(
-          "Removed {} learned parts of table {} and built {}, with {} rows from {}, in {} ms",
-          removedParts.size(),
-          table.schema().name(),
-          parts.size(),
-          parts.stream().mapToLong(Part::rowCount).sum(),
-          tasks.stream().mapToLong(Task::rowCount).sum(),
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-    } catch (RuntimeException failure) {
-      SqlState reason = SqlException.from(failure).getState();
-      if (reason == SqlState.CONFIGURATION_LIMIT_EXCEEDED
-          && tasks.stream().map(task -> task.target.projectionId).distinct().count() == 1) {
-        banProjection(tableId, tasks.getFirst().target.projectionId, reason);
-      } else if (reason != SqlState.SERIALIZATION_FAILURE) {
-        tasks.forEach(task -> recordFailure(task.target));
-      }
-      throw failure;
-    } finally {
-      stepEnd.complete(true);
-    }
-    tasks.forEach(task -> failures.invalidate(task.target));
-    recentBuilds.put(tableId, true);
-    plan.getRollupErrors()
-        .forEach((projectionId, error) -> banProjection(tableId, projectionId, error.state()));
-  }
-
-  /**
-   * Returns the CPU time that {@code tasks} may use on one node. A sample can miss the rows for
-   * which an expression is costly, and predict far too few groups.
-   */
-  private static long computeCpuLimit(CatalogState state, Table table, List<Task> tasks) {
-    double nanos = 0;
-    for (Task task : tasks) {
-      LearnedProjection learned = table.findLearnedProjection(task.target.projectionId);
-      nanos += task.cpuNanos + task.rowCount * requireNonNull(learned).baseRowNanos();
-    }
-    long liveCount = state.nodes().values().stream().filter(StorageNodeInfo::isLive).count();
-    return (long)
-        (MIN_CPU_LIMIT_NANOS
-            + CPU_LIMIT_FACTOR * nanos * Math.min(1, MAX_IMBALANCE / (double) liveCount));
-  }
-
-  /** The message of an error can have a value of a row, so the catalog keeps only the SQLSTATE. */
-  private void banProjection(long tableId, int projectionId, SqlState reason) {
-    catalog.changeSchema(
-        new SchemaChange.AlterLearnedProjection(
-            tableId, projectionId, LearnedProjection.Mode.BANNED, reason.getCode()));
-  }
-
-  private boolean acceptsParts(long tableId, int projectionId) {
-    CatalogState state = catalog.getCachedState();
-    Table table = state.findTable(tableId);
-    LearnedProjection learned = table == null ? null : table.findLearnedProjection(projectionId);
-    return state.isLearning() && learned != null && !learned.isBanned();
-  }
-
-  /** Cancels a step once a target accepts no parts, or the term ends. */
-  private void watchStep(
-      long tableId, List<Task> tasks, QueryContext stepContext, CompletableFuture<Boolean> end) {
-    try {
-      while (!context.awaitResult(
-          end.copy()
-              .completeOnTimeout(false, TARGET_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))) {
-        if (!tasks.stream().allMatch(task -> acceptsParts(tableId, task.target.projectionId))) {
-          throw new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
-              "a learned rollup or index was dropped or banned during its build");
-        }
-      }
-    } catch (SqlException reason) {
-      stepContext.cancel(reason);
-    }
   }
 
   private void recordFailure(Target target) {

@@ -50,7 +50,7 @@ public final class Learner implements AutoCloseable {
     threads =
         List.of(
             startLoop("learning-advisor", benefits::applyDecay, advisor::adviseTable),
-            startLoop("learning-builder", _ -> {}, builder::runStep));
+            startLoop("learning-builder", _ -> {}, builder::startStep));
   }
 
   public Empty addReport(WorkloadLog.Report report) {
