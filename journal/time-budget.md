@@ -50,3 +50,8 @@ The rehearsal's 30 ms a query would be 1,100 ms here. It was 3,650 by the querie
   1.7 GB rollup of distinct subscribers did not end them.
 
 So the machines were busy with work that can be avoided, and the tail was the slow machines. Scan kernels were not the first problem: copying verified blocks was 8% of a node's samples.
+
+## The half slice
+
+The question: with learning on and its builds included, what rate does the blend hold on 30 nodes of 4 cores, and what takes the CPU once learning has settled? The
+rehearsal has too few subscribers per node and too few nodes to say.
