@@ -7,6 +7,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.Vector;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces the base reads of one query by reads through indexes. An index that stores every column
  * of the query replaces the base layout, and any other narrows its scan to the hits. The loads that
- * a learned index lacks stay with the base layout.
+ * a learned index lacks go to the next index, and finally to the base layout.
  */
 public final class IndexReader {
   private final PartScanner scanner;
@@ -40,6 +41,8 @@ public final class IndexReader {
 
   /** {@link AccessPlan#indexFilter}. */
   private final Filter filter;
+
+  private final List<LoadCoverage> earlierCoverages = new ArrayList<>();
 
   private IndexReader(PartScanner scanner, Filter filter, ScanOutput output) {
     this.scanner = scanner;
@@ -51,27 +54,41 @@ public final class IndexReader {
   /** Returns the reads of every matching row that the rollups of {@code plan} leave. */
   public static List<PartRead> selectReads(
       PartScanner scanner, AccessPlan plan, ScanOutput output) {
-    IndexPlan indexPlan = plan.indexPlan();
-    if (indexPlan == null) {
+    if (plan.indexPlan() == null) {
       return plan.addStrayReads(plan.remainingReads());
     }
     IndexReader reader = new IndexReader(scanner, plan.indexFilter(), output);
-    LoadCoverage coverage = indexPlan.getCoverage(scanner.table());
-    List<PartRead> uncoveredReads = coverage.selectUncoveredReads(plan.remainingReads());
-    List<PartRead> reads =
-        new ArrayList<>(
-            indexPlan.isCovering()
-                ? reader.selectCoveringReads(indexPlan, coverage, !uncoveredReads.isEmpty())
-                : reader.locateHits(indexPlan, coverage.selectCoveredReads(plan.remainingReads())));
-    reads.addAll(uncoveredReads);
+    List<PartRead> reads = new ArrayList<>();
+    List<PartRead> baseReads = plan.remainingReads();
+    for (IndexPlan indexPlan : plan.listIndexPlans()) {
+      LoadCoverage coverage = indexPlan.getCoverage(scanner.table());
+      List<PartRead> uncoveredReads = coverage.selectUncoveredReads(baseReads);
+      reads.addAll(
+          indexPlan.isCovering()
+              ? reader.selectCoveringReads(
+                  indexPlan, coverage, !uncoveredReads.isEmpty() || !reads.isEmpty())
+              : reader.locateHits(indexPlan, coverage.selectCoveredReads(baseReads)));
+      reader.earlierCoverages.add(coverage);
+      baseReads = uncoveredReads;
+    }
+    reads.addAll(baseReads);
     return plan.addStrayReads(reads);
+  }
+
+  /** Returns the reads of {@code index}, without the loads that an earlier plan has answered. */
+  private List<PartRead> selectIndexReads(Projection.Index index, Filter indexFilter) {
+    List<PartRead> reads = scanner.pruner().selectParts(index.id(), indexFilter);
+    for (LoadCoverage coverage : earlierCoverages) {
+      reads = coverage.selectUncoveredReads(reads);
+    }
+    return reads;
   }
 
   /**
    * Each index returns the matching rows that have one of its keys and none of an earlier index.
    */
   private List<PartRead> selectCoveringReads(
-      IndexPlan plan, LoadCoverage coverage, boolean hasBaseReads) {
+      IndexPlan plan, LoadCoverage coverage, boolean hasOtherReads) {
     List<PartRead> reads = new ArrayList<>();
     List<Filter> conjuncts = new ArrayList<>(List.of(filter));
     for (Probe probe : plan.probes()) {
@@ -84,9 +101,9 @@ public final class IndexReader {
               : Filter.allOf(List.of(new Filter.InDomain(key, keys), Filter.allOf(conjuncts)));
       conjuncts.add(new Filter.InDomain(key, keys.complement()));
       List<PartRead> indexReads =
-          coverage.selectCoveredReads(scanner.pruner().selectParts(probe.index().id(), restricted));
+          coverage.selectCoveredReads(selectIndexReads(probe.index(), restricted));
       reads.addAll(
-          HashedKeys.countKeys(keys) < 0 && plan.probes().size() == 1 && !hasBaseReads
+          HashedKeys.countKeys(keys) < 0 && plan.probes().size() == 1 && !hasOtherReads
               ? indexReads
               : markLookups(indexReads, keys));
     }
@@ -125,8 +142,7 @@ public final class IndexReader {
     List<PartRead> indexReads = new ArrayList<>();
     for (Probe probe : plan.probes()) {
       indexReads.addAll(
-          markLookups(
-              scanner.pruner().selectParts(probe.index().id(), probe.filter()), probe.getKeys()));
+          markLookups(selectIndexReads(probe.index(), probe.filter()), probe.getKeys()));
     }
     indexReads.removeIf(read -> !days.contains(read.part().day()));
     int hitLimit =

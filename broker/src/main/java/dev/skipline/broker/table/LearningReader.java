@@ -47,8 +47,9 @@ public final class LearningReader {
   private final QueryContext context;
   private final BiFunction<TableQuery, ReadObserver, TableReader> readerFactory;
   private final SuspendedProjections suspensions;
-  private final ReadRecorder recorder;
-  private final TableReader reader;
+  private List<LearnedProjection> projections;
+  private ReadRecorder recorder;
+  private TableReader reader;
   private @Nullable WorkloadLog log;
   private LearningSettings settings = LearningSettings.DEFAULT;
 
@@ -61,22 +62,25 @@ public final class LearningReader {
     this.context = context;
     this.readerFactory = readerFactory;
     this.suspensions = suspensions;
-    recorder = new ReadRecorder(query, context.getStatistics());
-    reader =
-        createReader(
-            query.table().learnedProjections().isEmpty() || isAnsweredBySynopses()
-                ? List.of()
-                : suspensions.selectUsable(query.table().learnedProjections()),
-            recorder);
+    selectProjections(
+        query.table().learnedProjections().isEmpty() || isAnsweredBySynopses()
+            ? List.of()
+            : suspensions.selectUsable(query.table().learnedProjections()));
   }
 
-  private TableReader createReader(List<LearnedProjection> projections, ReadObserver observer) {
+  private void selectProjections(List<LearnedProjection> selected) {
+    projections = selected;
+    recorder = new ReadRecorder(query, context.getStatistics());
+    reader = createReader(selected, recorder);
+  }
+
+  private TableReader createReader(List<LearnedProjection> selected, ReadObserver observer) {
     Table table = query.table();
     return readerFactory.apply(
-        projections.size() == table.learnedProjections().size()
+        selected.equals(table.learnedProjections())
             ? query
             : new TableQuery(
-                table.withLearnedProjections(projections),
+                table.withLearnedProjections(selected),
                 query.predicate(),
                 query.output(),
                 query.groupSelection()),
@@ -150,7 +154,30 @@ public final class LearningReader {
       }
       return answer;
     }
-    return result.orElseGet(() -> action.apply(createReader(List.of(), ReadObserver.NONE)));
+    return result.orElseGet(() -> callWithLocators(action, finisher));
+  }
+
+  /** Runs {@code action} again, with learned indexes that only locate rows, or else with none. */
+  private <T> T callWithLocators(
+      Function<TableReader, T> action, Function<T, Optional<T>> finisher) {
+    List<LearnedProjection> locators =
+        projections.stream()
+            .map(learned ->
+                learned.projection() instanceof Projection.Index index
+                    ? learned.withProjection(
+                        new Projection.Index(
+                            index.id(),
+                            index.name(),
+                            index.ready(),
+                            index.keyColumnIds(),
+                            List.of()))
+                    : learned)
+            .toList();
+    if (locators.equals(projections)) {
+      return action.apply(createReader(List.of(), ReadObserver.NONE));
+    }
+    selectProjections(locators);
+    return callWithFallback(action, finisher);
   }
 
   /** Only unordered rows are still being scanned when their cursor is returned. */

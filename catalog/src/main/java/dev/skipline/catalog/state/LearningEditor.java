@@ -121,7 +121,10 @@ final class LearningEditor {
       case Projection.Index index -> {
         Set<Integer> columnIds = oldSchema.collectStoredColumnIds(index);
         yield columnIds.equals(schema.collectStoredColumnIds(index))
-            && schema.columns().stream().map(Column::id).toList().containsAll(index.keyColumnIds())
+            && schema.columns().stream()
+                .map(Column::id)
+                .toList()
+                .containsAll(index.collectColumnIds())
             && schema.hasColumns(
                 oldSchema.columns().stream()
                     .filter(column -> columnIds.contains(column.id()))

@@ -161,6 +161,10 @@ final class Advisor {
                     table.schema().id(), learned.withProjection(current))));
         return true;
       }
+      if (learned.mode() == Mode.AUTOMATIC && IndexSelector.isSuperseded(table, learned)) {
+        applyChanges(List.of(createDrop(table, learned)));
+        return true;
+      }
       boolean isUseless =
           learned.projection() instanceof Projection.Rollup
               && footprint.getGroupShare() > USELESS_GROUP_SHARE;
@@ -252,7 +256,9 @@ final class Advisor {
                   usages,
                   MAX_UNBUILT_COUNT - (int) unbuiltCount));
       candidates.addAll(
-          new IndexSelector(table, appraiser, sampleExpressions).selectIndexes(usages));
+          new IndexSelector(
+                  table, appraiser, sampleExpressions, budgetBytes, benefits::getSavedNanos)
+              .selectIndexes(usages));
       return candidates;
     }
   }
@@ -267,7 +273,9 @@ final class Advisor {
 
   private static boolean isAtLeastAsLarge(Template template, Template other) {
     if (!(template instanceof GroupTemplate first && other instanceof GroupTemplate second)) {
-      return template.equals(other);
+      return template instanceof LookupTemplate wider
+          && other instanceof LookupTemplate narrower
+          && wider.coversTemplate(narrower);
     }
     return first.tableId() == second.tableId()
         && first.bucketMicros() <= second.bucketMicros()
@@ -371,8 +379,7 @@ final class Advisor {
       case GroupTemplate rollup ->
           Projection.Rollup.create(
               "", rollup.listRollupKeys(schema), rollup.aggregates(), "", null);
-      case LookupTemplate lookup ->
-          new Projection.Index(0, "", false, List.of(lookup.key().column()), List.of());
+      case LookupTemplate lookup -> lookup.createIndex();
     };
   }
 

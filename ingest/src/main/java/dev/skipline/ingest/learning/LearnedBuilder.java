@@ -21,6 +21,7 @@ import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.access.LoadCoverage;
 import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.Template;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -216,7 +217,8 @@ final class LearnedBuilder {
                 template,
                 (double) footprint.rowCount() / Math.max(1, footprint.coveredRowCount()),
                 _ -> 1)
-            : LearningCosts.INDEX_BUILD_NANOS;
+            : IndexCosts.estimateBuildNanos(
+                LookupTemplate.of(table.schema(), table.getIndex(learned.id())));
     AgeClasses ages = new AgeClasses(table);
     Set<Long> reservedLoads = state.collectReservedLoads();
     List<Task> tasks = new ArrayList<>();

@@ -7,7 +7,6 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.planner.access.Coarsening;
 import dev.skipline.planner.access.workload.GroupTemplate;
-import dev.skipline.planner.access.workload.LookupTemplate;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -22,8 +21,6 @@ final class LearningCosts {
 
   /** An analyst refines one question up to this many times, and then nobody repeats it. */
   static final int MAX_SESSION_QUERY_COUNT = 16;
-
-  static final double INDEX_BUILD_NANOS = 400;
 
   // Building a rollup, per base row and then per stored row or value.
   private static final double SCAN_NANOS = 3;
@@ -125,11 +122,6 @@ final class LearningCosts {
       }
     }
     return byteCount;
-  }
-
-  /** An index also stores the time, the cluster key and the load number. */
-  static double estimateBytes(LookupTemplate template) {
-    return 6 + estimateValueBytes(template.key().type()) / 2;
   }
 
   private static double estimateValueBytes(DataType type) {

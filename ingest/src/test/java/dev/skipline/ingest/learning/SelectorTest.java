@@ -211,13 +211,17 @@ class SelectorTest {
         Stream.of(PHONE, getSmallColumn(0))
             .map(key ->
                 new TemplateUsage(
-                    new LookupTemplate(1, key), 100, 1e12, nanos, new double[nanos.length]))
+                    new LookupTemplate(1, key, List.of()),
+                    100,
+                    1e12,
+                    nanos,
+                    new double[nanos.length]))
             .toList();
     assertThat(
-            new IndexSelector(table, createAppraiser(), SelectorTest::createSample)
+            new IndexSelector(table, createAppraiser(), SelectorTest::createSample, 2e10, _ -> 0)
                 .selectIndexes(lookups))
         .extracting(Candidate::template)
-        .containsExactly(new LookupTemplate(1, PHONE));
+        .containsExactly(new LookupTemplate(1, PHONE, List.of()));
   }
 
   @ParameterizedTest

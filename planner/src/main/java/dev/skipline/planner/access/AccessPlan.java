@@ -20,6 +20,11 @@ public record AccessPlan(
     List<PartRead> remainingReads,
     Filter indexFilter,
     @Nullable IndexPlan indexPlan) {
+  /** Returns {@link #indexPlan} and its fallbacks, in that order. */
+  public List<IndexPlan> listIndexPlans() {
+    return indexPlan == null ? List.of() : indexPlan.listSteps();
+  }
+
   /**
    * Returns {@code reads}, which stand for {@link #remainingReads}, with all matching rows of stray
    * parts. No rollup covers those, at whatever times they are.

@@ -39,7 +39,8 @@ public final class AccessPlanner {
     context.getStatistics().addCount(Counter.ROWS_TOTAL, base.getRowCount());
   }
 
-  static Set<Integer> collectColumnIds(Filter filter, ScanOutput output) {
+  /** Returns the IDs of the columns that {@code filter} and {@code output} read. */
+  public static Set<Integer> collectColumnIds(Filter filter, ScanOutput output) {
     Set<Integer> columnIds = Filters.collectColumns(filter);
     output
         .streamExpressions()
@@ -102,9 +103,8 @@ public final class AccessPlanner {
     for (RollupPlan.Step step : plan.rollups().steps()) {
       lines.add(describeScan("Rollup", step.rollup().name(), step.reads()));
     }
-    IndexPlan indexPlan = plan.indexPlan();
     List<PartRead> baseReads = plan.remainingReads();
-    if (indexPlan != null) {
+    for (IndexPlan indexPlan : plan.listIndexPlans()) {
       boolean isCovered = indexPlan.isCovering();
       baseReads =
           isCovered

@@ -7,6 +7,9 @@ import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Table;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Index scans that find the rows of a filter, within the loads that all of the indexes cover.
@@ -15,8 +18,15 @@ import java.util.List;
  * @param clusterFilter restricts the cluster key, and admits the matching rows that no probe finds
  * @param isCovering whether the indexes store every column of the query, and replace the base
  *     layout
+ * @param fallback the plan for the loads that these indexes lack; null if the base layout is
+ *     scanned for them
  */
-public record IndexPlan(List<Probe> probes, Filter clusterFilter, boolean isCovering) {
+public record IndexPlan(
+    List<Probe> probes, Filter clusterFilter, boolean isCovering, @Nullable IndexPlan fallback) {
+  IndexPlan(List<Probe> probes, Filter clusterFilter, boolean isCovering) {
+    this(probes, clusterFilter, isCovering, null);
+  }
+
   /** The rows of {@code index} that match {@code filter}. */
   public record Probe(Projection.Index index, Filter filter) {
     public int getKeyColumnId() {
@@ -26,6 +36,11 @@ public record IndexPlan(List<Probe> probes, Filter clusterFilter, boolean isCove
     public Domain getKeys() {
       return requireNonNull(Filters.findDomain(filter, getKeyColumnId()));
     }
+  }
+
+  /** Returns this plan and its fallbacks, in that order. */
+  public List<IndexPlan> listSteps() {
+    return Stream.iterate(this, Objects::nonNull, IndexPlan::fallback).toList();
   }
 
   /** Returns what all of the indexes cover. A declared index covers every load. */

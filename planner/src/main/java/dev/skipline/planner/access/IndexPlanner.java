@@ -44,12 +44,19 @@ final class IndexPlanner {
   /** Returns null if the base layout is the better path. */
   @Nullable IndexPlan choosePlan(Filter filter) {
     IndexPlan plan = baseReads.isEmpty() ? null : findPlan(filter, List.of());
-    return plan == null
-            || plan.probes().isEmpty()
-            || plan.getCoverage(table).selectCoveredReads(baseReads).isEmpty()
-            || prefersBase(filter, plan)
-        ? null
-        : plan;
+    if (plan == null || plan.probes().isEmpty()) {
+      return null;
+    }
+    LoadCoverage coverage = plan.getCoverage(table);
+    if (!coverage.coversAnyRow(baseReads) || prefersBase(filter, plan)) {
+      return null;
+    }
+    return new IndexPlan(
+        plan.probes(),
+        plan.clusterFilter(),
+        plan.isCovering(),
+        new IndexPlanner(pruner, indexes, coverage.selectUncoveredReads(baseReads), queryColumnIds)
+            .choosePlan(filter));
   }
 
   private boolean prefersBase(Filter filter, IndexPlan plan) {
@@ -113,8 +120,8 @@ final class IndexPlanner {
   }
 
   /**
-   * Returns the best index for each list of keys that begins with a column: a covering one, then a
-   * declared one, then the narrowest, then the newest.
+   * Returns the best index with rows of {@link #baseReads} for each list of keys that begins with a
+   * column: a covering one, then a declared one, then the narrowest, then the newest.
    */
   private Collection<Projection.Index> selectIndexes(int keyColumnId) {
     Comparator<Projection.Index> order =
@@ -124,7 +131,9 @@ final class IndexPlanner {
             .thenComparingInt(index -> -index.id());
     Map<List<Integer>, Projection.Index> best = new LinkedHashMap<>();
     for (Projection.Index index : indexes) {
-      if (index.keyColumnIds().getFirst() == keyColumnId) {
+      if (index.keyColumnIds().getFirst() == keyColumnId
+          && (!table.isLearned(index.id())
+              || LoadCoverage.of(table, index.id()).coversAnyRow(baseReads))) {
         best.merge(index.keyColumnIds(), index, BinaryOperator.minBy(order));
       }
     }

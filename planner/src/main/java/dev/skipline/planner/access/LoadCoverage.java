@@ -65,6 +65,11 @@ public record LoadCoverage(Map<Integer, Set<Long>> missingLoadsByDay) {
     return new LoadCoverage(missing);
   }
 
+  /** Whether {@link #selectCoveredReads} would return a read. */
+  public boolean coversAnyRow(List<PartRead> reads) {
+    return reads.stream().anyMatch(read -> !selectLoads(read, true).equals(Filter.NONE));
+  }
+
   /** Returns {@code reads} restricted to the covered rows. */
   public List<PartRead> selectCoveredReads(List<PartRead> reads) {
     return missingLoadsByDay.isEmpty() ? reads : selectReads(reads, true);
@@ -78,7 +83,7 @@ public record LoadCoverage(Map<Integer, Set<Long>> missingLoadsByDay) {
   private List<PartRead> selectReads(List<PartRead> reads, boolean isCovered) {
     List<PartRead> selected = new ArrayList<>();
     for (PartRead read : reads) {
-      Filter loads = selectLoads(read.part(), isCovered);
+      Filter loads = selectLoads(read, isCovered);
       if (loads.equals(Filter.ALL)) {
         selected.add(read);
       } else if (!loads.equals(Filter.NONE)) {
@@ -88,17 +93,22 @@ public record LoadCoverage(Map<Integer, Set<Long>> missingLoadsByDay) {
     return selected;
   }
 
-  private Filter selectLoads(Part part, boolean isCovered) {
-    Set<Long> missing = missingLoadsByDay.get(part.day());
+  /** Returns the filter that restricts {@code read} further to the covered or the other loads. */
+  private Filter selectLoads(PartRead read, boolean isCovered) {
+    Set<Long> missing = missingLoadsByDay.get(read.part().day());
     if (missing == null) {
       return isCovered ? Filter.ALL : Filter.NONE;
     }
+    List<Long> readLoads =
+        Filters.findDomain(read.filter(), Column.LOAD_NUMBER.id()) instanceof LongDomain allowed
+            ? read.part().loadNumbers().stream().filter(allowed::contains).toList()
+            : read.part().loadNumbers();
     long[] loads =
-        part.loadNumbers().stream()
+        readLoads.stream()
             .filter(load -> missing.contains(load) != isCovered)
             .mapToLong(Long::longValue)
             .toArray();
-    if (loads.length == 0 || loads.length == part.loadNumbers().size()) {
+    if (loads.length == 0 || loads.length == readLoads.size()) {
       return loads.length == 0 ? Filter.NONE : Filter.ALL;
     }
     return new Filter.InDomain(Column.LOAD_NUMBER.toReference(), LongDomain.ofKeys(loads));

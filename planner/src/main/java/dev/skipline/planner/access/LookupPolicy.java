@@ -15,7 +15,7 @@ public final class LookupPolicy {
   static final int PROBED_ROWS_PER_COST = 20;
 
   /** An index is used for this many keys without an estimate of the base scan. */
-  static final int MAX_UNESTIMATED_KEYS = 16;
+  public static final int MAX_UNESTIMATED_KEYS = 16;
 
   /** A LIMIT fetches this many more hits, so that equal times seldom need a second probe. */
   public static final int SPARE_HIT_COUNT = 16;

@@ -1,78 +1,87 @@
 package dev.skipline.planner.access.workload;
 
+import com.google.common.collect.Sets;
 import dev.skipline.core.codec.Tag;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.filter.Filter;
-import dev.skipline.core.join.KeySet;
-import dev.skipline.core.schema.Column;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
-import dev.skipline.core.type.TypeKind;
-import dev.skipline.planner.access.Filters;
-import dev.skipline.planner.access.HashedKeys;
 import dev.skipline.sql.Identifiers;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Searches for a few values of one column. */
+/**
+ * A lookup of a few values of one column. It is logged twice: without {@code columns} for the
+ * search that any index saves, and with them for the fetch that only a covering one does.
+ *
+ * @param columns ascending by ID, without those that every index on {@code key} stores
+ */
 @Tag(200)
-public record LookupTemplate(long tableId, Expression.ColumnReference key) implements Template {
+public record LookupTemplate(long tableId, ColumnReference key, List<ColumnReference> columns)
+    implements Template {
+  public static LookupTemplate of(TableSchema schema, Projection.Index index) {
+    return of(
+        schema,
+        schema.getColumn(index.keyColumnIds().getFirst()).toReference(),
+        index.collectColumnIds());
+  }
+
+  /** Returns the template of a lookup that reads {@code columnIds}. */
+  static LookupTemplate of(TableSchema schema, ColumnReference key, Set<Integer> columnIds) {
+    Set<Integer> storedIds =
+        schema.collectStoredColumnIds(
+            new LookupTemplate(schema.id(), key, List.of()).createIndex());
+    return new LookupTemplate(
+        schema.id(),
+        key,
+        Sets.difference(columnIds, storedIds).stream()
+            .sorted()
+            .map(id -> schema.getColumn(id).toReference())
+            .toList());
+  }
+
+  /** Returns the index that answers it, without an ID or a name. */
+  public Projection.Index createIndex() {
+    return new Projection.Index(
+        0,
+        "",
+        false,
+        List.of(key.column()),
+        columns.stream().map(ColumnReference::column).toList());
+  }
+
+  /** Returns the template with the columns of both. */
+  public LookupTemplate addColumns(LookupTemplate other) {
+    return new LookupTemplate(
+        tableId,
+        key,
+        Stream.concat(columns.stream(), other.columns.stream())
+            .distinct()
+            .sorted(Comparator.comparingInt(ColumnReference::column))
+            .toList());
+  }
+
+  /** Whether the index of this template stores all that {@code other} reads, under the same key. */
+  public boolean coversTemplate(LookupTemplate other) {
+    return tableId == other.tableId && key.equals(other.key) && columns.containsAll(other.columns);
+  }
+
   @Override
   public boolean fitsSchema(TableSchema schema) {
-    return schema.hasColumns(List.of(key));
+    return schema.hasColumns(List.of(key)) && schema.hasColumns(columns);
   }
 
   @Override
   public String formatText(TableSchema schema) {
-    return "(" + Identifiers.quoteIdentifier(schema.getColumn(key.column()).name()) + ")";
+    return formatColumns(schema, List.of(key))
+        + (columns.isEmpty() ? "" : " INCLUDE " + formatColumns(schema, columns));
   }
 
-  /**
-   * Returns the lookups in {@code filter} that an index could answer, alone or with those of the
-   * other operands of an OR. The base layout already finds the time and cluster columns.
-   */
-  static List<LookupTemplate> listTemplates(TableSchema schema, Filter filter) {
-    if (!schema.clusterColumnIds().isEmpty()
-        && Filters.findDomain(filter, schema.clusterColumnIds().getFirst()) != null) {
-      return List.of();
-    }
-    return collectKeys(filter).stream()
-        .filter(key ->
-            !Objects.equals(key.column(), schema.timeColumnId())
-                && key.column() != Column.LOAD_NUMBER.id())
-        .map(key -> new LookupTemplate(schema.id(), key))
-        .toList();
-  }
-
-  private static Set<Expression.ColumnReference> collectKeys(Filter filter) {
-    Set<Expression.ColumnReference> keys = new HashSet<>();
-    switch (filter) {
-      case Filter.InDomain leaf -> {
-        if (leaf.column().type().kind() != TypeKind.BOOLEAN
-            && !leaf.domain().includesNull()
-            && HashedKeys.countKeys(leaf.domain()) > 0) {
-          keys.add(leaf.column());
-        }
-      }
-      case Filter.Residual residual -> {
-        KeySet set = KeySet.match(residual.predicate());
-        Expression.ColumnReference column = set == null ? null : set.findColumn();
-        if (column != null) {
-          keys.add(column);
-        }
-      }
-      case Filter.And and -> and.operands().forEach(operand -> keys.addAll(collectKeys(operand)));
-      case Filter.Or or -> {
-        for (Filter operand : or.operands()) {
-          Set<Expression.ColumnReference> operandKeys = collectKeys(operand);
-          if (operandKeys.isEmpty()) {
-            return operandKeys;
-          }
-          keys.addAll(operandKeys);
-        }
-      }
-    }
-    return keys;
+  private static String formatColumns(TableSchema schema, List<ColumnReference> references) {
+    return references.stream()
+        .map(reference -> Identifiers.quoteIdentifier(schema.getColumn(reference.column()).name()))
+        .collect(Collectors.joining(", ", "(", ")"));
   }
 }

@@ -13,14 +13,11 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.Coarsening;
 import dev.skipline.planner.access.Filters;
-import dev.skipline.planner.access.IndexPlan;
-import dev.skipline.planner.access.LoadCoverage;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.WindowedPredicate;
 import dev.skipline.planner.access.workload.WorkloadLog.ProjectionUsage;
 import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
 import dev.skipline.planner.database.TableQuery;
-import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
@@ -47,18 +44,13 @@ final class ReadCosts {
   /** The least that a row of an aborted aggregation would have cost. */
   private static final double ABORTED_ROW_NANOS = 3;
 
-  /** A lookup that reads at most this share of its rows has read only the pages of its hits. */
-  private static final double MAX_HIT_ROW_SHARE = 0.25;
-
-  /** The cost of such a page, which an index does not save. */
-  private static final double HIT_PAGE_NANOS = 50_000;
-
   /**
    * What the storage nodes have reported.
    *
+   * @param nodeCount the nodes that the statement has contacted
    * @param abortedRowCount the planned rows, if the scans did not end; otherwise 0
    */
-  record Totals(double cpuNanos, long readRowCount, long abortedRowCount) {}
+  record Totals(double cpuNanos, long readRowCount, int nodeCount, long abortedRowCount) {}
 
   /**
    * One read.
@@ -67,7 +59,7 @@ final class ReadCosts {
    * @param rowCount the base rows with those times that the part has or represents
    * @param weight its cost in base rows
    */
-  private record Scan(PartRead read, LongDomain times, double rowCount, double weight) {
+  record Scan(PartRead read, LongDomain times, double rowCount, double weight) {
     Part getPart() {
       return read.part();
     }
@@ -133,7 +125,9 @@ final class ReadCosts {
   }
 
   WorkloadLog.Report createReport(LearningSettings settings) {
-    List<TemplateUsage> usages = new ArrayList<>(listLookupUsages(settings));
+    WorkloadLog.Report lookups = new LookupCosts(query, plan, scans, totals).createReport(settings);
+    projections.putAll(lookups.projections());
+    List<TemplateUsage> usages = new ArrayList<>(lookups.templates());
     TemplateUsage usage =
         query.output() instanceof ScanOutput.Groups groups
             ? findGroupUsage(groups, settings)
@@ -164,41 +158,6 @@ final class ReadCosts {
       }
     }
     savings.forEach((id, nanos) -> projections.put(id, new ProjectionUsage(1, Math.max(0, nanos))));
-  }
-
-  private List<TemplateUsage> listLookupUsages(LearningSettings settings) {
-    IndexPlan indexPlan = plan.indexPlan();
-    LoadCoverage coverage = indexPlan == null ? null : indexPlan.getCoverage(table);
-    List<Scan> searches =
-        scans.stream()
-            .filter(scan ->
-                coverage == null
-                    || !isBase(scan.getPart())
-                    || !coverage.selectUncoveredReads(List.of(scan.read)).isEmpty())
-            .toList();
-    double cpuNanos = totals.cpuNanos;
-    if (totals.readRowCount
-        <= MAX_HIT_ROW_SHARE * searches.stream().mapToDouble(Scan::rowCount).sum()) {
-      double fetchNanos = HIT_PAGE_NANOS * totals.readRowCount / ColumnChunk.PAGE_ROWS;
-      cpuNanos = Math.max(cpuNanos / 8, cpuNanos - fetchNanos);
-    }
-    double weightNanos = computeWeightNanos(searches, cpuNanos);
-    addSavings(searches, weightNanos, Projection.Index.class);
-    double[] nanos = new double[AgeClasses.COUNT];
-    double rowCount = 0;
-    for (Scan scan : searches) {
-      if (isBase(scan.getPart())) {
-        nanos[ages.findClass(scan.getPart().day())] += scan.weight * weightNanos;
-        rowCount += scan.rowCount;
-      }
-    }
-    List<TemplateUsage> usages = new ArrayList<>();
-    if (rowCount * weightNanos >= settings.getMinReadNanos()) {
-      for (Template template : LookupTemplate.listTemplates(table.schema(), plan.indexFilter())) {
-        usages.add(new TemplateUsage(template, 1, rowCount, nanos, new double[nanos.length]));
-      }
-    }
-    return usages;
   }
 
   private @Nullable TemplateUsage findGroupUsage(

@@ -65,10 +65,11 @@ public final class ReadRecorder implements ReadObserver {
 
   /** Whether the query's rows come from a learned index itself. */
   public boolean isCoveredByLearnedIndex() {
-    IndexPlan plan = firstPlan == null ? null : firstPlan.indexPlan();
-    return plan != null
-        && plan.isCovering()
-        && plan.probes().stream().anyMatch(probe -> query.table().isLearned(probe.index().id()));
+    return firstPlan != null
+        && firstPlan.listIndexPlans().stream()
+            .filter(IndexPlan::isCovering)
+            .flatMap(plan -> plan.probes().stream())
+            .anyMatch(probe -> query.table().isLearned(probe.index().id()));
   }
 
   /**
@@ -88,6 +89,7 @@ public final class ReadRecorder implements ReadObserver {
         new ReadCosts.Totals(
             cpuNanos,
             statistics.getCount(QueryStatistics.Counter.ROWS_READ) - earlierRowCount,
+            statistics.getContactedNodeCount(),
             isAborted ? plannedRowCount : 0);
     log.addReport(new ReadCosts(query, firstPlan, scannedReads, totals).createReport(settings));
   }

@@ -9,9 +9,7 @@ public sealed interface Template permits LookupTemplate, GroupTemplate {
   static Template of(TableSchema schema, Projection learned) {
     return switch (learned) {
       case Projection.Rollup rollup -> GroupTemplate.of(schema, rollup);
-      case Projection.Index index ->
-          new LookupTemplate(
-              schema.id(), schema.getColumn(index.keyColumnIds().getFirst()).toReference());
+      case Projection.Index index -> LookupTemplate.of(schema, index);
     };
   }
 

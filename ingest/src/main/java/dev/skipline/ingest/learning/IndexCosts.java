@@ -1,0 +1,61 @@
+package dev.skipline.ingest.learning;
+
+import com.google.common.math.DoubleMath;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.type.Representation;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.planner.access.workload.LookupTemplate;
+import java.util.List;
+
+/**
+ * Predicts the size of an index and the CPU time of building it, per row. See
+ * journal/learned-indexes.md.
+ */
+final class IndexCosts {
+  /** The time, the cluster key, the load number and the first row of each key. */
+  private static final double LOCATOR_BYTES = 6;
+
+  private static final double LOCATOR_NANOS = 200;
+  private static final double NUMBER_NANOS = 25;
+  private static final double TEXT_NANOS = 60;
+
+  /** The rows of a typical chunk, which has its own dictionaries. */
+  private static final double CHUNK_ROW_COUNT = 8192;
+
+  private IndexCosts() {}
+
+  static double estimateBuildNanos(LookupTemplate template) {
+    return LOCATOR_NANOS
+        + estimateBuildNanos(template.key())
+        + template.columns().stream().mapToDouble(IndexCosts::estimateBuildNanos).sum();
+  }
+
+  private static double estimateBuildNanos(ColumnReference column) {
+    return column.type().getRepresentation() == Representation.TEXT ? TEXT_NANOS : NUMBER_NANOS;
+  }
+
+  /** {@code sample} must have the key and the columns of {@code template}. */
+  static double estimateBytes(LookupTemplate template, RowSample sample) {
+    return LOCATOR_BYTES
+        + estimateValueBytes(template.key())
+            * sample.estimateGroupShare(List.of(template.key()), Timestamps.MICROS_PER_DAY)
+        + template.columns().stream().mapToDouble(column -> estimateBytes(column, sample)).sum();
+  }
+
+  /** Returns the smaller of the sizes with and without a dictionary. */
+  private static double estimateBytes(ColumnReference column, RowSample sample) {
+    double valueBytes = estimateValueBytes(column);
+    double valueCount = 1 + sample.estimateGroupCount(List.of(column));
+    return Math.min(
+        valueBytes,
+        DoubleMath.log2(valueCount) / Byte.SIZE + valueBytes * valueCount / CHUNK_ROW_COUNT);
+  }
+
+  private static double estimateValueBytes(ColumnReference column) {
+    return switch (column.type().kind()) {
+      case BOOLEAN, SMALLINT, DATE -> 1.5;
+      case INTEGER, REAL, DECIMAL -> 3;
+      default -> 6;
+    };
+  }
+}
