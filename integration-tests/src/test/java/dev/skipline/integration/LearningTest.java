@@ -267,17 +267,18 @@ class LearningTest {
             () ->
                 cluster.executeSql(
                     "ALTER TABLE events RENAME plan TO old_kind; ALTER TABLE events RENAME kind TO plan; ALTER TABLE events RENAME old_kind TO kind")));
-    sequences.add(() ->
-        verifyChanges(
-            () -> changeColumn("ALTER amount TYPE bigint", "amount"),
-            () -> changeColumn("ALTER account TYPE bigint", "account")));
-    sequences.add(() ->
-        verifyChanges(
-            () -> {
-              changeColumn("DROP COLUMN device", "device");
-              restoreLastRemoval();
-            },
-            () -> changeColumn("SET (cluster_by = 'site, plan')", "account")));
+    // An index can include the first column, so it is learned again before the second change.
+    sequences.add(() -> {
+      verifyChanges(() -> changeColumn("ALTER amount TYPE bigint", "amount"));
+      verifyChanges(() -> changeColumn("ALTER account TYPE bigint", "account"));
+    });
+    sequences.add(() -> {
+      verifyChanges(() -> {
+        changeColumn("DROP COLUMN device", "device");
+        restoreLastRemoval();
+      });
+      verifyChanges(() -> changeColumn("SET (cluster_by = 'site, plan')", "account"));
+    });
     sequences.add(() -> {
       verifyChanges(this::overwriteRange);
       verifyChanges(LearningTest::restoreLastRemoval);
@@ -355,6 +356,52 @@ class LearningTest {
     assertThat(absentKey.get("projections").toString()).contains("learned_");
     assertThat(absentKey.get("rows_read").asLong()).isZero();
     assertThat(listProjections("kind, definition")).containsExactly("index|(account)");
+  }
+
+  @Test
+  void widerIndexAnswersItsDaysAndThenReplacesTheLocator() throws Exception {
+    String allDays = " AND ts >= '" + firstDay + "'";
+    waitUntilLearned(List.of(COVERED_LOOKUP + allDays));
+    String alterSql =
+        "ALTER TABLE events ALTER LEARNED INDEX "
+            + Iterables.getOnlyElement(listProjections("name"))
+            + " SET ";
+    cluster.executeSql(alterSql + "PINNED");
+    String fetchSql = "SELECT ts, kind, amount FROM events WHERE account IN (7, 100%d)";
+    String recentSql =
+        fetchSql.formatted(1) + " AND ts >= '" + firstDay.plusDays(DAY_COUNT - 3) + "'";
+    waitUntil(
+        "the newest days are covered",
+        () -> {
+          explainQuery(recentSql);
+          return queryRows(connection, "EXPLAIN " + recentSql).stream()
+              .noneMatch(line -> line.contains("Base scan"));
+        });
+    assertThat(queryRows(connection, "EXPLAIN " + fetchSql.formatted(1) + allDays))
+        .anyMatch(line -> line.contains("Index-only scan on learned_"))
+        .anyMatch(line -> line.contains("Index scan on learned_"));
+
+    List<String> templates =
+        List.of(
+            fetchSql + allDays,
+            fetchSql + allDays + " ORDER BY ts, amount, kind LIMIT 3",
+            "SELECT kind, count(*), sum(amount) FROM events WHERE account = 200%d"
+                + allDays
+                + " GROUP BY 1",
+            "SELECT amount, rank() OVER (PARTITION BY kind ORDER BY ts) FROM events WHERE account = 300%d"
+                + allDays);
+    verifyQueries(templates);
+    loadRows(DAY_COUNT, 6000);
+    verifyQueries(templates);
+    cluster.executeSql(alterSql + "AUTOMATIC");
+    waitUntil(
+        "one index is left",
+        () -> {
+          verifyQueries(templates);
+          return cluster
+              .queryRows("SELECT definition FROM system.learned_projections WHERE kind = 'index'")
+              .equals(List.of("(account) INCLUDE (kind, amount)"));
+        });
   }
 
   @Test

@@ -22,6 +22,9 @@ final class IndexCosts {
   /** The rows of a typical chunk, which has its own dictionaries. */
   private static final double CHUNK_ROW_COUNT = 8192;
 
+  /** The size of a value that exceeds the memory or time limit of a sample. */
+  private static final double UNSAMPLED_BYTES = 1 << 16;
+
   private IndexCosts() {}
 
   static double estimateBuildNanos(LookupTemplate template) {
@@ -44,6 +47,9 @@ final class IndexCosts {
 
   /** Returns the smaller of the sizes with and without a dictionary. */
   private static double estimateBytes(ColumnReference column, RowSample sample) {
+    if (!sample.hasValues(column)) {
+      return UNSAMPLED_BYTES;
+    }
     double valueBytes = estimateValueBytes(column);
     double valueCount = 1 + sample.estimateGroupCount(List.of(column));
     return Math.min(

@@ -102,9 +102,7 @@ record IndexSelector(
       double narrowerBytes = IndexCosts.estimateBytes(narrower, sample);
       Step best =
           demand.listTemplates().stream()
-              .filter(fetch ->
-                  !narrower.coversTemplate(fetch)
-                      && fetch.columns().stream().allMatch(sample::hasValues))
+              .filter(fetch -> !narrower.coversTemplate(fetch))
               .map(narrower::addColumns)
               .map(wider ->
                   new Step(

@@ -16,7 +16,6 @@ import dev.skipline.core.type.Timestamps;
 import dev.skipline.planner.access.Coarsening;
 import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.GroupTemplate;
-import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
@@ -32,7 +31,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -201,27 +199,6 @@ class SelectorTest {
     assertThat(selectKeys()).isEmpty();
     addQueries(14, AgeClasses.COUNT, TOWER, getSmallColumn(0));
     assertThat(selectKeys()).hasSize(1);
-  }
-
-  @Test
-  void indexNeedsRareKeys() {
-    double[] nanos = new double[AgeClasses.COUNT];
-    nanos[0] = 1e12;
-    List<TemplateUsage> lookups =
-        Stream.of(PHONE, getSmallColumn(0))
-            .map(key ->
-                new TemplateUsage(
-                    new LookupTemplate(1, key, List.of()),
-                    100,
-                    1e12,
-                    nanos,
-                    new double[nanos.length]))
-            .toList();
-    assertThat(
-            new IndexSelector(table, createAppraiser(), SelectorTest::createSample, 2e10, _ -> 0)
-                .selectIndexes(lookups))
-        .extracting(Candidate::template)
-        .containsExactly(new LookupTemplate(1, PHONE, List.of()));
   }
 
   @ParameterizedTest

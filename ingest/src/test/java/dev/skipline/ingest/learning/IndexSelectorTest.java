@@ -1,0 +1,189 @@
+package dev.skipline.ingest.learning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearnedProjection.Mode;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.planner.access.workload.AgeClasses;
+import dev.skipline.planner.access.workload.LookupTemplate;
+import dev.skipline.planner.access.workload.Template;
+import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class IndexSelectorTest {
+  private static final long DAY_ROW_COUNT = 10_000_000;
+  private static final int DAY_COUNT = 8;
+  private static final ColumnReference KIND = new ColumnReference(3, DataType.INTEGER);
+  private static final ColumnReference ACCOUNT = new ColumnReference(4, DataType.BIGINT);
+  private static final ColumnReference DEVICE = new ColumnReference(5, DataType.BIGINT);
+  private static final ColumnReference AMOUNT = new ColumnReference(6, DataType.BIGINT);
+  private static final ColumnReference NOTE = new ColumnReference(7, DataType.TEXT);
+
+  private final List<TemplateUsage> usages = new ArrayList<>();
+  private Table table = createTable();
+  private double budgetRowBytes = 100;
+
+  private static Table createTable() {
+    List<Column> columns = new ArrayList<>();
+    columns.add(new Column(1, "ts", DataType.TIMESTAMP));
+    columns.add(new Column(2, "tower", DataType.INTEGER));
+    Stream.of(KIND, ACCOUNT, DEVICE, AMOUNT, NOTE)
+        .forEach(column ->
+            columns.add(new Column(column.column(), "c" + column.column(), column.type())));
+    return new Table(
+        new TableSchema(1, "calls", 0, columns, 1, List.of(2), List.of(), 0),
+        Map.of(Projection.BASE_ID, createParts(Projection.BASE_ID, 0)));
+  }
+
+  private static PartSet createParts(int projectionId, int firstDay) {
+    return PartSet.EMPTY.replaceParts(
+        List.of(),
+        IntStream.range(firstDay, DAY_COUNT)
+            .mapToObj(day -> {
+              StoredFile file = new StoredFile(new FileId(1 + projectionId, day), 1, 0, List.of(1));
+              long start = day * Timestamps.MICROS_PER_DAY;
+              return new Part(
+                  projectionId,
+                  day,
+                  start,
+                  start + 1,
+                  DAY_ROW_COUNT,
+                  1,
+                  List.of(1L),
+                  file,
+                  List.of(file));
+            })
+            .toList());
+  }
+
+  /** {@link #KIND} has 10 values, and the other columns are unique. */
+  private static RowSample createSample(Collection<Expression> expressions) {
+    RowSample sample = new RowSample(DAY_ROW_COUNT);
+    for (Expression expression : expressions) {
+      sample.addValues(
+          expression,
+          new Random(((ColumnReference) expression).column())
+              .ints(
+                  RowSample.MAX_ROW_COUNT / 8, 0, expression.equals(KIND) ? 10 : Integer.MAX_VALUE)
+              .toArray());
+    }
+    return sample;
+  }
+
+  private static LookupTemplate createTemplate(ColumnReference key, ColumnReference... columns) {
+    return new LookupTemplate(1, key, List.of(columns));
+  }
+
+  /** Logs queries that took {@code seconds} in each of the two age classes. */
+  private void addQueries(int queryCount, double seconds, LookupTemplate template) {
+    double[] nanos = new double[AgeClasses.COUNT];
+    Arrays.fill(nanos, 0, 2, 1e9 * seconds);
+    usages.add(new TemplateUsage(template, queryCount, 1e12, nanos, new double[nanos.length]));
+  }
+
+  private LearnedProjection addIndex(LookupTemplate template, int dayCount, Mode mode) {
+    List<LearnedProjection> projections = new ArrayList<>(table.learnedProjections());
+    int id = projections.size() + 1;
+    projections.add(
+        new LearnedProjection(
+            template.createIndex().copyWith(id, "learned_" + id, true), dayCount, 1, mode, null));
+    table = table.withLearnedProjections(projections);
+    return projections.getLast();
+  }
+
+  private List<Candidate> selectIndexes() {
+    double budgetBytes = budgetRowBytes * DAY_COUNT * DAY_ROW_COUNT;
+    return new IndexSelector(
+            table,
+            new Appraiser(RowCounts.of(table), 1e9, budgetBytes / 2, _ -> false),
+            IndexSelectorTest::createSample,
+            budgetBytes,
+            _ -> 1e12)
+        .selectIndexes(usages);
+  }
+
+  private List<Template> selectTemplates() {
+    return selectIndexes().stream().map(Candidate::template).toList();
+  }
+
+  @Test
+  void indexNeedsRareKeysAndMustRepayItsBuild() {
+    addQueries(100, 1000, createTemplate(KIND));
+    addQueries(100, 1000, createTemplate(ACCOUNT));
+    addQueries(100, 0.6, createTemplate(DEVICE));
+    assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT));
+  }
+
+  @Test
+  void firstIndexIncludesTheColumnsOfCostlyRecurringFetches() {
+    addQueries(100, 1000, createTemplate(ACCOUNT));
+    addQueries(50, 200, createTemplate(ACCOUNT, KIND));
+    addQueries(50, 200, createTemplate(ACCOUNT, KIND, AMOUNT));
+    addQueries(50, 1, createTemplate(ACCOUNT, NOTE));
+    addQueries(1, 200, createTemplate(ACCOUNT, DEVICE));
+    assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT, KIND, AMOUNT));
+  }
+
+  @Test
+  void smallBudgetGoesToLocatorsBeforeColumnsThatSaveLess() {
+    addQueries(100, 1000, createTemplate(ACCOUNT));
+    addQueries(100, 900, createTemplate(DEVICE));
+    addQueries(100, 300, createTemplate(ACCOUNT, AMOUNT));
+    assertThat(selectTemplates()).contains(createTemplate(ACCOUNT, AMOUNT));
+    budgetRowBytes = 36;
+    assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT), createTemplate(DEVICE));
+  }
+
+  @Test
+  void existingIndexIsExtendedOrWidenedButNotRepeated() {
+    addQueries(100, 1000, createTemplate(ACCOUNT));
+    addQueries(100, 1000, createTemplate(ACCOUNT, AMOUNT));
+    LearnedProjection recent = addIndex(createTemplate(ACCOUNT, AMOUNT), 4, Mode.AUTOMATIC);
+    assertThat(selectIndexes()).extracting(Candidate::extended).containsExactly(recent);
+    table = table.withLearnedProjections(List.of(recent.withDayCount(8)));
+    assertThat(selectIndexes()).isEmpty();
+    addQueries(100, 1000, createTemplate(ACCOUNT, KIND));
+    assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT, KIND, AMOUNT));
+    addIndex(createTemplate(ACCOUNT), 4, Mode.BANNED);
+    assertThat(selectIndexes()).isEmpty();
+  }
+
+  @Test
+  void indexIsSupersededOnlyOnceAWiderOneHasItsDays() {
+    LearnedProjection locator = addIndex(createTemplate(ACCOUNT), 8, Mode.AUTOMATIC);
+    LearnedProjection wide = addIndex(createTemplate(ACCOUNT, AMOUNT), 8, Mode.AUTOMATIC);
+    for (int firstDay : List.of(1, 0)) {
+      table =
+          table.withParts(
+              Map.of(
+                  Projection.BASE_ID,
+                  createParts(Projection.BASE_ID, 0),
+                  locator.id(),
+                  createParts(locator.id(), 0),
+                  wide.id(),
+                  createParts(wide.id(), firstDay)));
+      assertThat(IndexSelector.isSuperseded(table, locator)).isEqualTo(firstDay == 0);
+      assertThat(IndexSelector.isSuperseded(table, wide)).isFalse();
+    }
+  }
+}
