@@ -42,7 +42,7 @@ final class LookupCosts {
   private static final double INDEX_PART_NANOS = 20_000;
 
   /** The cost of a base page with a hit, and of each column that is read from it. */
-  private static final double HIT_NANOS = 20_000;
+  private static final double HIT_NANOS = 30_000;
 
   private static final double HIT_COLUMN_NANOS = 4_000;
 
@@ -113,13 +113,7 @@ final class LookupCosts {
     if (!fetches.isEmpty() && baseNanos >= settings.getMinReadNanos()) {
       keyCounts.forEach((key, keyCount) -> {
         LookupTemplate fetch = LookupTemplate.of(table.schema(), key, columnIds);
-        double fetchShare =
-            fetch.columns().isEmpty()
-                ? 0
-                : Math.min(
-                    MAX_FETCH_SHARE,
-                    estimateFetchNanos(keyCount, columnIds.size()) / (1 + baseNanos));
-        double searchNanos = (1 - fetchShare) * unindexedNanos;
+        double searchNanos = (1 - estimateFetchShare(fetch, keyCount, baseNanos)) * unindexedNanos;
         if (!searches.isEmpty()) {
           usages.add(
               createUsage(LookupTemplate.of(table.schema(), key, Set.of()), searches, searchNanos));
@@ -141,6 +135,18 @@ final class LookupCosts {
         .mapToInt(scan -> scan.getPart().day())
         .distinct()
         .count();
+  }
+
+  /** Without a time column or a cluster key, a hit does not tell where its row is. */
+  private double estimateFetchShare(LookupTemplate fetch, int keyCount, double baseNanos) {
+    if (fetch.columns().isEmpty()) {
+      return 0;
+    }
+    return table.schema().listLocatorColumnIds().isEmpty()
+        ? 1
+        : Math.min(
+            MAX_FETCH_SHARE,
+            estimateFetchNanos(keyCount, fetch.columns().size()) / (1 + baseNanos));
   }
 
   private double estimateFetchNanos(int keyCount, int columnCount) {
