@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * first index on a key already has them. See journal/learned-indexes.md.
  *
  * @param getSavedNanos gives what a learned index has saved
+ * @param forecast gives the {@link IndexForecast} of an index with a number of lookups
  */
 record IndexSelector(
     Table table,
     Appraiser appraiser,
     Function<Collection<Expression>, RowSample> sampler,
     double budgetBytes,
-    ToDoubleFunction<LearnedProjection> getSavedNanos) {
+    ToDoubleFunction<LearnedProjection> getSavedNanos,
+    ToDoubleBiFunction<LookupTemplate, Double> forecast) {
   private static final int MIN_QUERY_COUNT = 4;
 
   /** A more frequent key has a hit in most pages. */
@@ -187,9 +190,11 @@ record IndexSelector(
         options.add(new LookupDemand.Index(template, null));
       }
     }
+    Appraiser forecaster =
+        appraiser.withRepaidShare(1 / forecast.applyAsDouble(widened, demand.countQueries()));
     return options.stream()
         .map(index ->
-            appraiser.appraiseTemplate(
+            forecaster.appraiseTemplate(
                 index.template(),
                 index.learned(),
                 demand.computeSavings(index.template()),
@@ -199,8 +204,8 @@ record IndexSelector(
                     demand.getBaseRowNanos())))
         .filter(Objects::nonNull)
         .max(
-            Comparator.comparingDouble(
-                candidate -> candidate.getSurplusNanos() - byteNanos * candidate.byteCount()))
+            Comparator.comparingDouble(candidate ->
+                forecaster.computeSurplus(candidate) - byteNanos * candidate.byteCount()))
         .orElse(null);
   }
 

@@ -26,6 +26,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,8 @@ class IndexSelectorTest {
   private final List<TemplateUsage> usages = new ArrayList<>();
   private Table table = createTable();
   private double budgetRowBytes = 100;
+  private long nowNanos;
+  private final IndexForecast forecast = new IndexForecast(() -> nowNanos);
 
   private static Table createTable() {
     List<Column> columns = new ArrayList<>();
@@ -118,7 +121,8 @@ class IndexSelectorTest {
             new Appraiser(RowCounts.of(table), 1e9, budgetBytes / 2, _ -> false),
             IndexSelectorTest::createSample,
             budgetBytes,
-            _ -> 1e12)
+            _ -> 1e12,
+            (index, queryCount) -> forecast.predictFactor(index, queryCount, 3_600_000))
         .selectIndexes(usages);
   }
 
@@ -132,6 +136,15 @@ class IndexSelectorTest {
     addQueries(100, 1000, createTemplate(ACCOUNT));
     addQueries(100, 0.6, createTemplate(DEVICE));
     assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT));
+  }
+
+  @Test
+  void manyRecentLookupsPredictTheSavingThatRepaysTheBuild() {
+    addQueries(8, 2, createTemplate(ACCOUNT));
+    addQueries(400, 2, createTemplate(DEVICE));
+    assertThat(selectTemplates()).containsExactly(createTemplate(DEVICE));
+    nowNanos += TimeUnit.HOURS.toNanos(1);
+    assertThat(selectTemplates()).isEmpty();
   }
 
   @Test

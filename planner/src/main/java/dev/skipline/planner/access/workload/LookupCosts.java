@@ -123,7 +123,7 @@ final class LookupCosts {
         }
       });
     }
-    return new WorkloadLog.Report(usages, computeSavings(totalNanos - unindexedNanos));
+    return new WorkloadLog.Report(usages, computeSavings(totalNanos - unindexedNanos), 0);
   }
 
   private static double sumRows(List<Scan> scans) {
