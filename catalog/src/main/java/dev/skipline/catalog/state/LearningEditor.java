@@ -120,7 +120,7 @@ final class LearningEditor {
           schema.hasColumns(Expressions.collectColumns(rollup.keys(), rollup.aggregates()));
       case Projection.Index index -> {
         Set<Integer> columnIds = oldSchema.collectStoredColumnIds(index);
-        yield columnIds.equals(schema.collectStoredColumnIds(index))
+        yield oldSchema.listLocatorColumnIds().equals(schema.listLocatorColumnIds())
             && schema.columns().stream()
                 .map(Column::id)
                 .toList()

@@ -123,7 +123,7 @@ final class LookupCosts {
         }
       });
     }
-    return new WorkloadLog.Report(usages, computeSavings(totalNanos - unindexedNanos), 0);
+    return new WorkloadLog.Report(usages, computeSavings(totalNanos - unindexedNanos));
   }
 
   private static double sumRows(List<Scan> scans) {
