@@ -197,7 +197,7 @@ final class Advisor {
                     table.schema().id(), learned.withProjection(current))));
         return true;
       }
-      if (learned.mode() == Mode.AUTOMATIC && IndexSelector.isSuperseded(table, learned)) {
+      if (IndexSelector.isSuperseded(table, learned)) {
         applyDrop(table, learned, "superseded");
         return true;
       }

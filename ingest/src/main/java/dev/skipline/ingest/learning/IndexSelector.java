@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
@@ -46,6 +47,12 @@ record IndexSelector(
 
   /** A byte of them must save this share of the cost of all lookups per byte of the budget. */
   private static final double MIN_DENSITY_SHARE = 1.0 / 16;
+
+  /**
+   * The options of a key are compared at this many times their savings so far. The cheapest is
+   * repaid first, but would soon be replaced.
+   */
+  private static final double LOOKAHEAD_FACTOR = 4;
 
   /** An index, with what it saves and takes beyond the previous step of its key. */
   private record Step(LookupTemplate template, double savedNanos, double byteCount) {
@@ -190,42 +197,60 @@ record IndexSelector(
         options.add(new LookupDemand.Index(template, null));
       }
     }
-    Appraiser forecaster =
-        appraiser.withRepaidShare(1 / forecast.applyAsDouble(widened, demand.countQueries()));
-    return options.stream()
-        .map(index ->
-            forecaster.appraiseTemplate(
-                index.template(),
-                index.learned(),
-                demand.computeSavings(index.template()),
-                new Appraiser.RowCosts(
-                    estimateRowBytes(index.template()),
-                    IndexCosts.estimateBuildNanos(index.template()),
-                    demand.getBaseRowNanos())))
-        .filter(Objects::nonNull)
-        .max(
-            Comparator.comparingDouble(candidate ->
-                forecaster.computeSurplus(candidate) - byteNanos * candidate.byteCount()))
-        .orElse(null);
+    double repaidShare = 1 / forecast.applyAsDouble(widened, demand.countQueries());
+    Appraiser later = appraiser.withRepaidShare(repaidShare / LOOKAHEAD_FACTOR);
+    LookupDemand.Index best = null;
+    double bestNanos = Double.NEGATIVE_INFINITY;
+    for (LookupDemand.Index option : options) {
+      Candidate candidate = appraiseIndex(later, demand, option);
+      if (candidate != null
+          && later.computeSurplus(candidate) - byteNanos * candidate.byteCount() > bestNanos) {
+        best = option;
+        bestNanos = later.computeSurplus(candidate) - byteNanos * candidate.byteCount();
+      }
+    }
+    return best == null
+        ? null
+        : appraiseIndex(appraiser.withRepaidShare(repaidShare), demand, best);
   }
 
-  /** Whether another learned index has the key, the columns and the days of {@code learned}. */
-  static boolean isSuperseded(Table table, LearnedProjection learned) {
-    if (!(learned.projection() instanceof Projection.Index index)) {
-      return false;
+  private @Nullable Candidate appraiseIndex(
+      Appraiser judge, LookupDemand demand, LookupDemand.Index index) {
+    return judge.appraiseTemplate(
+        index.template(),
+        index.learned(),
+        demand.computeSavings(index.template()),
+        new Appraiser.RowCosts(
+            estimateRowBytes(index.template()),
+            IndexCosts.estimateBuildNanos(index.template()),
+            demand.getBaseRowNanos()));
+  }
+
+  /**
+   * Returns the other learned indexes that have the key and columns of an automatic {@code
+   * learned}.
+   */
+  static List<LearnedProjection> listWiderIndexes(Table table, LearnedProjection learned) {
+    if (!(learned.projection() instanceof Projection.Index index)
+        || learned.mode() != LearnedProjection.Mode.AUTOMATIC) {
+      return List.of();
     }
     LookupTemplate template = LookupTemplate.of(table.schema(), index);
     return table.learnedProjections().stream()
-        .anyMatch(other ->
-            other.id() != learned.id()
-                && other.dayCount() >= learned.dayCount()
+        .filter(other ->
+            !other.isBanned()
                 && other.projection() instanceof Projection.Index otherIndex
-                && LookupTemplate.of(table.schema(), otherIndex).coversTemplate(template)
-                && table
-                    .getParts(other.id())
-                    .getPartsByDay()
-                    .keySet()
-                    .containsAll(table.getParts(learned.id()).getPartsByDay().keySet())
-                && !other.isBanned());
+                && otherIndex.includedColumnIds().size() > index.includedColumnIds().size()
+                && LookupTemplate.of(table.schema(), otherIndex).coversTemplate(template))
+        .toList();
+  }
+
+  /** Whether a wider index has the days of {@code learned}, which can then be dropped. */
+  static boolean isSuperseded(Table table, LearnedProjection learned) {
+    Set<Integer> days = table.getParts(learned.id()).getPartsByDay().keySet();
+    return listWiderIndexes(table, learned).stream()
+        .anyMatch(wider ->
+            wider.dayCount() >= learned.dayCount()
+                && table.getParts(wider.id()).getPartsByDay().keySet().containsAll(days));
   }
 }

@@ -254,12 +254,14 @@ final class LearnedBuilder {
     double predictedNanos = Math.max(rowNanos, benefits.predictBuildNanos(learned));
     AgeClasses ages = new AgeClasses(table);
     Set<Long> reservedLoads = state.collectReservedLoads();
+    List<LearnedProjection> widerIndexes = IndexSelector.listWiderIndexes(table, learned);
     List<Task> tasks = new ArrayList<>();
     LoadCoverage.of(table, learned.id())
         .missingLoadsByDay()
         .forEach((day, loadNumbers) -> {
           // The removal of a reserved load would discard the new part.
           if (isExpected(learned, ages, day)
+              && widerIndexes.stream().noneMatch(wider -> isExpected(wider, ages, day))
               && !isRunning(new Target(learned.id(), day))
               && Collections.disjoint(loadNumbers, reservedLoads)) {
             List<Part> sources =

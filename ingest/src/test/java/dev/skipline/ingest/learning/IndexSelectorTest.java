@@ -182,6 +182,17 @@ class IndexSelectorTest {
   }
 
   @Test
+  void narrowIndexIsNotExtendedShortlyBeforeAWiderOneIsRepaid() {
+    addIndex(createTemplate(ACCOUNT), 4, Mode.AUTOMATIC);
+    addQueries(4, 10, createTemplate(ACCOUNT));
+    assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT));
+    addQueries(4, 4, createTemplate(ACCOUNT, KIND));
+    assertThat(selectTemplates()).isEmpty();
+    addQueries(4, 4, createTemplate(ACCOUNT, KIND));
+    assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT, KIND));
+  }
+
+  @Test
   void indexIsSupersededOnlyOnceAWiderOneHasItsDays() {
     LearnedProjection locator = addIndex(createTemplate(ACCOUNT), 8, Mode.AUTOMATIC);
     LearnedProjection wide = addIndex(createTemplate(ACCOUNT, AMOUNT), 8, Mode.AUTOMATIC);
