@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.planner.optimizer.LookupTable;
 import dev.skipline.broker.cache.JoinInputs;
 import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.PlanResults;
@@ -102,6 +103,12 @@ record BrokerSnapshot(
   public @Nullable Batch readJoinInput(
       TableQuery query, QueryContext context, Supplier<@Nullable Batch> reader) {
     return new JoinInputs(cache).readThrough(query, context, reader);
+  }
+
+  @Override
+  public @Nullable LookupTable readLookupTable(
+      TableQuery query, int keyIndex, QueryContext context, Supplier<@Nullable LookupTable> builder) {
+    return new JoinInputs(cache).readLookupTable(query, keyIndex, context, builder);
   }
 
   @Override

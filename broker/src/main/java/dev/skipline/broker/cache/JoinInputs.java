@@ -1,5 +1,8 @@
 package dev.skipline.broker.cache;
 
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashCode;
+import dev.skipline.planner.optimizer.LookupTable;
 import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
@@ -24,19 +27,8 @@ public record JoinInputs(ResultCache cache) {
   /** Listing the parts of a larger table would be slow, and its loads soon outdate an entry. */
   private static final long MAX_TABLE_CHUNKS = 2048;
 
-  /** A larger input has only forms of a few bits per row. */
-  private static final double LARGE_BYTES_PER_VECTOR_BYTE = 1.25;
-
   /** One input may take this fraction of the cache. */
   private static final int MAX_SHARE_DIVISOR = 6;
-
-  private static long estimateRetainedBytes(Batch rows) {
-    return (long)
-        (rows.estimateBytes()
-            * (rows.rowCount() > JoinPolicy.MAX_TABLE_ROWS
-                ? LARGE_BYTES_PER_VECTOR_BYTE
-                : BYTES_PER_VECTOR_BYTE));
-  }
 
   /** Returns the size up to which an input from {@code table} is worth reading for the cache. */
   public long getMaxInputBytes(Table table, QueryContext context) {
@@ -55,12 +47,8 @@ public record JoinInputs(ResultCache cache) {
     if (getMaxInputBytes(query.table(), context) == 0) {
       return reader.get();
     }
-    var key =
-        new ResultCache.Key(
-            ResultCache.createJoinInputPlan(query),
-            query.table().getParts(Projection.BASE_ID).streamParts().map(Part::getId).toList());
-    ResultCache.Entry entry = cache.awaitEntry(key, context);
-    try {
+    ResultCache.Entry entry = cache.awaitEntry(createKey(ResultCache.createJoinInputPlan(query), query), context);
+try {
       List<Batch> cached = entry.isOwned() ? null : entry.awaitResult(context);
       if (cached != null) {
         AccessPlanner.recordTableSize(query.table(), context);
@@ -69,11 +57,40 @@ public record JoinInputs(ResultCache cache) {
       Batch rows = reader.get();
       // The entry of its scan serves a smaller input as quickly.
       if (rows != null && entry.isOwned() && rows.rowCount() > JoinPolicy.MAX_LISTED_KEYS) {
-        entry.publishResult(List.of(rows), estimateRetainedBytes(rows));
+        entry.publishResult(List.of(rows), BYTES_PER_VECTOR_BYTE * rows.estimateBytes());
       }
       return rows;
     } finally {
       entry.abandon(context);
     }
+  }
+
+/**
+   * Returns the cached table of {@code query}, or else that of {@code builder}. Null stands for rows
+   * that do not suit one, which is cached too.
+   */
+  public @Nullable LookupTable readLookupTable(
+      TableQuery query, int keyIndex, QueryContext context, Supplier<@Nullable LookupTable> builder) {
+    HashCode digest =
+        Hashing.sha256().newHasher().putBytes(ResultCache.createJoinInputPlan(query).digest().asBytes()).putInt(keyIndex).hash();
+    ResultCache.Entry entry = cache.awaitEntry(createKey(new ResultCache.Plan(digest), query), context);
+    try {
+      List<Batch> cached = entry.isOwned() ? null : entry.awaitResult(context);
+      if (cached != null) {
+        AccessPlanner.recordTableSize(query.table(), context);
+        return cached.isEmpty() ? null : LookupTable.fromRow(cached.getFirst());
+      }
+      LookupTable table = builder.get();
+      if (entry.isOwned()) {
+        entry.publishResult(table == null ? List.of() : List.of(table.toRow()), table == null ? 0 : table.estimateBytes());
+      }
+      return table;
+    } finally {
+      entry.abandon(context);
+    }
+  }
+
+  private static ResultCache.Key createKey(ResultCache.Plan plan, TableQuery query) {
+    return new ResultCache.Key(plan, query.table().getParts(Projection.BASE_ID).streamParts().map(Part::getId).toList());
   }
 }

@@ -1,5 +1,8 @@
 package dev.skipline.broker.query;
 
+import dev.skipline.planner.optimizer.OptimizerPolicy;
+import dev.skipline.planner.optimizer.LookupTableBuilder;
+import dev.skipline.planner.optimizer.LookupTable;
 import com.google.common.base.Predicates;
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
@@ -43,7 +46,10 @@ final class StageScheduler {
   /** A stage may take this fraction of the statement's memory. */
   private static final int STAGE_MEMORY_DIVISOR = 4;
 
-  private final Snapshot snapshot;
+  /** The same while a lookup table is built, which then frees most of it. */
+ private static final int LOOKUP_MEMORY_DIVISOR = 2;
+
+ private final Snapshot snapshot;
   private final QueryContext query;
   private final SpillSpace spillSpace;
   private final ExchangePolicy exchangePolicy;
@@ -128,6 +134,15 @@ final class StageScheduler {
     for (StagedPlan.Stage stage = plan.findNextStage();
         stage != null;
         stage = plan.findNextStage()) {
+      if (stage.isLookupTable()) {
+        LookupTable table = readLookupTable(stage, context, memory);
+        if (table == null) {
+          plan.abandonStage(stage);
+        } else {
+          plan.completeStage(stage, table);
+        }
+        continue;
+      }
       MemoryBudget stageMemory = new MemoryBudget("stage", Long.MAX_VALUE, memory);
       Batch rows = readStage(stage, context, stageMemory);
       // Only EXPLAIN needs a stage's plan, which holds the rows of the stages before it.
@@ -155,14 +170,28 @@ final class StageScheduler {
         () ->
             tryCollectRows(
                 new ExecutablePlan(stage.plan(), context),
-                Math.min(stage.maxRowCount(), exchangePolicy.maxBroadcastRows()),
-                Math.min(
-                    SpillPolicy.MAX_OPERATOR_BYTES,
-                    query.getMemory().getLimitBytes() / STAGE_MEMORY_DIVISOR),
+                Math.min(OptimizerPolicy.MAX_STAGE_ROWS, exchangePolicy.maxBroadcastRows()), Math.min(SpillPolicy.MAX_OPERATOR_BYTES, query.getMemory().getLimitBytes() / STAGE_MEMORY_DIVISOR),
                 memory);
     return stage.plan() instanceof Plan.RemoteScan scan
         ? snapshot.readJoinInput(TableQuery.of(context.getTable(scan.table()), scan), query, reader)
         : reader.get();
+  }
+
+  /** Returns null if the rows of the stage do not suit a lookup table. */
+  private @Nullable LookupTable readLookupTable(StagedPlan.Stage stage, PlanContext context, MemoryBudget memory) {
+    if (!(stage.plan() instanceof Plan.RemoteScan scan) || exchangePolicy.maxBroadcastRows() < OptimizerPolicy.MAX_STAGE_ROWS) {
+      return null;
+    }
+    return snapshot.readLookupTable(
+        TableQuery.of(context.getTable(scan.table()), scan),
+        stage.getKeyIndex(),
+        query,
+        () -> {
+          try (BatchCursor cursor = openPlan(new ExecutablePlan(scan, context), memory)) {
+            return LookupTableBuilder.tryBuildTable(
+                cursor, Vectors.getTypes(scan.outputs()), stage.getKeyIndex(), Math.min(SpillPolicy.MAX_OPERATOR_BYTES, query.getMemory().getLimitBytes() / LOOKUP_MEMORY_DIVISOR), memory);
+          }
+        });
   }
 
   /**

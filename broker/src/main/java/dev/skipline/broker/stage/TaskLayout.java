@@ -28,6 +28,12 @@ final class TaskLayout {
   /** A run's input is at least this many times the literal rows that it must hash. */
   private static final int BYTES_PER_LITERAL_BYTE = 4;
 
+  /**
+   * A pull of the least size costs about as much in messages as in bytes. From {@link
+   * #MIN_CONSUMER_NODE_COUNT} tasks on, pulls grow to this multiple before tasks are added.
+   */
+  private static final int PREFERRED_PULL_FACTOR = 4;
+
   /** A stage may always use this many nodes. */
   private static final int MIN_CONSUMER_NODE_COUNT = 16;
 
@@ -97,8 +103,9 @@ final class TaskLayout {
     this.coreCount = coreCount;
     totalBytes = bytesByInput.stream().flatMapToLong(Arrays::stream).sum();
     runBytes = Math.max(policy.runBytes(), BYTES_PER_LITERAL_BYTE * operators.literalBytes);
-    long minBytes =
-        Math.max(Math.max(policy.minTaskBytes(), runBytes), policy.minPullBytes() * sourceCount);
+    long minPulledBytes = policy.minPullBytes() * sourceCount;
+    long pulledBytes = Math.clamp(totalBytes / MIN_CONSUMER_NODE_COUNT, minPulledBytes, PREFERRED_PULL_FACTOR * minPulledBytes);
+    long minBytes = Math.max(Math.max(policy.minTaskBytes(), runBytes), pulledBytes);
     taskBytes =
         Math.clamp(
             totalBytes / ((long) TASKS_PER_CORE * coreCount),

@@ -4,9 +4,9 @@ import dev.skipline.core.memory.MemoryReservation;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.ObjIntConsumer;
 
-/** A set of longs as one bit for each value of a range. A <i>word index</i> is a value over 64. */
-final class LongBitmap {
-  private final MemoryReservation memory;
+/** A set of longs as one bit for each value of a range. */
+final class LongBitmap implements BoundedLongSet {
+private final MemoryReservation memory;
   private long[] words = LongArrays.EMPTY_ARRAY;
   private long firstWord;
 
@@ -14,34 +14,30 @@ final class LongBitmap {
     this.memory = memory;
   }
 
-  int getWordCount() {
-    return words.length;
-  }
+  /** A batch should have several values for each cache line. */
+@Override public int getMinBatchSize() { return words.length / 4; }
 
-  boolean coversWords(long first, long wordCount) {
+  @Override public boolean coversWords(long first, long wordCount) {
     return first >= firstWord && first + wordCount <= firstWord + words.length;
   }
 
   /** The margins make room for the rare extremes, and amortize the copies for ascending values. */
-  void growRange(long first, long wordCount) {
-    long newFirstWord = first - wordCount / 32;
-    long[] grown = memory.growArray(LongArrays.EMPTY_ARRAY, wordCount + wordCount / 32 * 2);
+  @Override public void growRange(long first, long wordCount) {
+    long newFirstWord = first - wordCount / MARGIN_DIVISOR;
+    long[] grown = memory.growArray(LongArrays.EMPTY_ARRAY, wordCount + wordCount / MARGIN_DIVISOR * 2);
     if (words.length > 0) {
       System.arraycopy(words, 0, grown, (int) (firstWord - newFirstWord), words.length);
     }
-    clearRange();
-    words = grown;
+    releaseMemory(); words = grown;
     firstWord = newFirstWord;
   }
 
-  void clearRange() {
+  @Override public void releaseMemory() {
     memory.addBytes((long) -Long.BYTES * words.length);
-    words = LongArrays.EMPTY_ARRAY;
-    firstWord = 0;
+    
   }
 
-  /** Adds values from index {@code from} until one is outside the range, and returns its index. */
-  int addValues(long[] values, int from, int to) {
+  @Override public int addValues(long[] values, int from, int to) {
     long[] bits = words;
     long first = firstWord;
     for (int i = from; i < to; i++) {
@@ -54,24 +50,23 @@ final class LongBitmap {
     return to;
   }
 
-  /** Adds a {@link LongSection#BITMAP} within the range. */
-  void addSection(ByteRange section) {
+  @Override public void addSection(ByteRange section) {
     int shift = (int) (LongSection.getLong(section, 0) - firstWord);
     for (int i = 0, wordCount = LongSection.countLongs(section) - 1; i < wordCount; i++) {
       words[shift + i] |= LongSection.getLong(section, i + 1);
     }
   }
 
-  long countValues() {
-    long count = 0;
+  @Override public long countValues() { return countBits(words); }
+
+ static long countBits(long[] words) { long count = 0;
     for (long word : words) {
       count += Long.bitCount(word);
     }
     return count;
   }
 
-  /** Passes the values in ascending order, in blocks with their count. */
-  void readValues(ObjIntConsumer<long[]> consumer) {
+  @Override public void readValues(ObjIntConsumer<long[]> consumer) {
     // The deduplicator's shared block may hold the values that are being added.
     BitLister lister = new BitLister(new long[LongSection.BLOCK_VALUES], consumer);
     for (int word = 0; word < words.length; word++) {
@@ -80,8 +75,7 @@ final class LongBitmap {
     lister.flushValues();
   }
 
-  /** Returns the values, at least one, as the smaller of gaps and a bitmap. */
-  ByteRange serialize() {
+  @Override public ByteRange serialize() {
     long valueCount = countValues();
     if (valueCount < (long) Long.BYTES * words.length) {
       LongGaps writer = new LongGaps(valueCount, (long) Long.SIZE * words.length);

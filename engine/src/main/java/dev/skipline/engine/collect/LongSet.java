@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A set of longs that removes duplicates in bulk. New values are appended to a buffer. A full
- * buffer moves to a {@link LongBitmap} if the set is dense, and otherwise, once it is large, to
- * {@link LongRuns}. A set never has both a bitmap and runs.
+ * buffer moves to a {@link BoundedLongSet} if the values are dense enough, and otherwise, once it is
+ * large, to {@link LongRuns}. A set never has both.
  */
 final class LongSet {
   private static final int MAX_BUFFER_VALUES = LongRuns.RUN_VALUE_COUNT;
@@ -27,9 +27,17 @@ final class LongSet {
   /** A bitmap that fits the CPU cache is worth keeping even if it is larger than the values. */
   private static final int MAX_SPARSE_WORDS = 1 << 13;
 
+  /** A larger bitmap would miss the L2 cache, so {@link LongBlocks} replace it. */
+  private static final int MAX_BITMAP_WORDS = 1 << 16;
+
+  /** Fewer values do not repay the lists of {@link LongBlocks}. */
+  private static final int MIN_BLOCKED_VALUES = 1 << 14;
+
+  private static final int MIN_VALUES_PER_BLOCK = 8;
+
   /** The state that only sets beyond a small buffer need. */
   private final class Overflow {
-    final LongBitmap bitmap = new LongBitmap(memory);
+    @Nullable BoundedLongSet bounded;
     final LongRuns runs = new LongRuns(memory, deduplicator);
     long maxBitmapWords;
 
@@ -54,12 +62,13 @@ final class LongSet {
   void addValues(long[] values, int count) {
     int index = 0;
     while (index < count) {
-      index = overflow == null ? index : overflow.bitmap.addValues(values, index, count);
-      if (index < count) {
+      BoundedLongSet bounded = findBounded();
+ index = bounded == null ? index : bounded.addValues(values, index, count);
+if (index < count) {
         if (bufferSize == buffer.length) {
           freeBuffer();
         }
-        int copiedCount = hasBitmap() ? 1 : Math.min(count - index, buffer.length - bufferSize);
+        int copiedCount = findBounded() != null ? 1 : Math.min(count - index, buffer.length - bufferSize);
         System.arraycopy(values, index, buffer, bufferSize, copiedCount);
         bufferSize += copiedCount;
         index += copiedCount;
@@ -87,15 +96,19 @@ final class LongSet {
     }
     if (kind == LongSection.GAPS) {
       extendBounds(LongSection.getLong(section, 0), LongSection.getLong(section, 1));
-      moveToBitmap(LongGaps.countCodes(section));
+      BoundedLongSet bounded = moveToBounded(LongGaps.countCodes(section));
+      if (bounded != null) {
+        LongGaps.readValues(section, deduplicator.getBlock(), bounded::addAscending);
+        return;
+      }
     }
-    if (kind != LongSection.BITMAP || !addBitmap(section)) {
+if (kind != LongSection.BITMAP || !addBitmap(section)) {
       LongSection.readValues(section, deduplicator.getBlock(), this::addValues);
     }
   }
 
   private void compactRuns() {
-    if (!moveToBitmap(0)) {
+    if (moveToBounded(0) == null) {
       getOverflow().runs.compactIfGrown();
     }
   }
@@ -105,14 +118,14 @@ final class LongSet {
     int wordCount = LongSection.countLongs(section) - 1;
     extendBounds(firstWord << 6, (firstWord + wordCount - 1) << 6);
     // A sparser bitmap would have been sent as values.
-    if (!moveToBitmap(2L * wordCount)) {
-      return false;
+    BoundedLongSet bounded = moveToBounded(2L * wordCount);
+    if (bounded != null) {
+      bounded.addSection(section);
     }
-    getOverflow().bitmap.addSection(section);
-    return true;
+    return bounded != null;
   }
 
-  private void addRun(ByteRange section) {
+private void addRun(ByteRange section) {
     LongRun run = new LongRun(section);
     extendBounds(run.getMin(), run.getMax());
     getOverflow().runs.addRun(section);
@@ -125,15 +138,11 @@ final class LongSet {
     return overflow;
   }
 
-  private int countBitmapWords() {
-    return overflow == null ? 0 : overflow.bitmap.getWordCount();
+  private @Nullable BoundedLongSet findBounded() {
+    return overflow == null ? null : overflow.bounded;
   }
 
-  private boolean hasBitmap() {
-    return countBitmapWords() > 0;
-  }
-
-  private boolean hasRuns() {
+private boolean hasRuns() {
     return overflow != null && !overflow.runs.isEmpty();
   }
 
@@ -156,15 +165,15 @@ final class LongSet {
       compactRuns();
       return;
     }
-    if (bufferSize >= MIN_COMPACTED_VALUES && !moveToBitmap(0) && !hasRuns()) {
+    if (bufferSize >= MIN_COMPACTED_VALUES && moveToBounded(0) == null && !hasRuns()) {
       bufferSize = deduplicator.removeDuplicates(buffer, bufferSize);
     }
-    // A buffer should have several values for each cache line of the bitmap.
+    BoundedLongSet bounded = findBounded();
     if (3 * bufferSize < buffer.length
-        && buffer.length >= Math.min(MAX_BUFFER_VALUES, countBitmapWords() / 4)) {
+        && (bounded == null || buffer.length >= Math.min(MAX_BUFFER_VALUES, bounded.getMinBatchSize()))) {
       return;
     }
-    if (buffer.length < MAX_BUFFER_VALUES) {
+if (buffer.length < MAX_BUFFER_VALUES) {
       buffer = memory.growArray(buffer, Math.max(4, 4L * buffer.length));
     } else {
       moveBufferToRun();
@@ -180,55 +189,75 @@ final class LongSet {
   }
 
   /**
-   * Moves all values to the bitmap if they are dense enough with {@code pendingCount} more, and
-   * otherwise out of it. Returns whether they are.
+   * Moves all values to a bounded set and returns it, if they are dense enough with {@code
+   * pendingCount} more. Otherwise moves them out of it, and returns null.
    */
-  private boolean moveToBitmap(long pendingCount) {
+  private @Nullable BoundedLongSet moveToBounded(long pendingCount) {
     Overflow state = getOverflow();
-    LongBitmap bitmap = state.bitmap;
-    if (bitmap.addValues(buffer, 0, bufferSize) == bufferSize) {
+    if (state.bounded != null && state.bounded.addValues(buffer, 0, bufferSize) == bufferSize) {
       bufferSize = 0;
-    } else {
+    } else if (bufferSize > 0) {
       extendBoundsToBuffer();
     }
-    long firstWord = state.min >> 6;
-    long wordCount = (state.max >> 6) - firstWord + 1;
-    if (!bitmap.coversWords(firstWord, wordCount)) {
-      long count =
-          bitmap.countValues() + state.runs.getEstimatedValueCount() + bufferSize + pendingCount;
-      state.maxBitmapWords =
-          Math.max(state.maxBitmapWords, Math.clamp(MAX_SPARSE_WORDS, count, 8 * count));
-      if (wordCount > state.maxBitmapWords) {
-        moveBitmapToRuns();
-        return false;
-      }
-      bitmap.growRange(firstWord, wordCount);
+    BoundedLongSet bounded = coverBounds(state, pendingCount);
+    if (bounded == null) {
+      moveBoundedToRuns();
+      return null;
     }
-    bitmap.addValues(buffer, 0, bufferSize);
+    bounded.addValues(buffer, 0, bufferSize);
     bufferSize = 0;
     if (hasRuns()) {
-      state.runs.readValues((values, count) -> bitmap.addValues(values, 0, count));
+      state.runs.readValues((values, count) -> bounded.addValues(values, 0, count));
       state.runs.clearRuns();
     }
-    return true;
+    return bounded;
   }
 
-  private void moveBitmapToRuns() {
-    if (hasBitmap()) {
-      long[] values = listBitmapValues();
-      getOverflow().bitmap.clearRange();
+  /** Grows or replaces the bounded set to cover the bounds; returns null if they are too wide. */
+  private @Nullable BoundedLongSet coverBounds(Overflow state, long pendingCount) {
+    BoundedLongSet current = state.bounded;
+    long firstWord = state.min >> 6;
+    long wordCount = (state.max >> 6) - firstWord + 1;
+    if (current != null && current.coversWords(firstWord, wordCount)) {
+      return current;
+    }
+    long count =
+        (current == null ? 0 : current.estimateValueCount()) + state.runs.getEstimatedValueCount() + bufferSize + pendingCount;
+    state.maxBitmapWords =
+        Math.max(state.maxBitmapWords, Math.clamp(MAX_SPARSE_WORDS, count, 8 * count));
+    boolean needsBlocks = wordCount > MAX_BITMAP_WORDS;
+    if (needsBlocks
+        ? count < Math.max(MIN_BLOCKED_VALUES, wordCount / LongBlocks.BLOCK_WORDS * MIN_VALUES_PER_BLOCK)
+        : wordCount > state.maxBitmapWords) {
+      return null;
+    }
+    if (current != null && needsBlocks == current instanceof LongBlocks) {
+      current.growRange(firstWord, wordCount);
+      return current;
+    }
+    BoundedLongSet created = needsBlocks ? new LongBlocks(memory) : new LongBitmap(memory);
+    created.growRange(firstWord, wordCount);
+    if (current != null) {
+      current.readValues(created::addAscending);
+      current.releaseMemory();
+    }
+    state.bounded = created;
+    return created;
+  }
+
+  private void moveBoundedToRuns() {
+    BoundedLongSet bounded = findBounded();
+    if (bounded != null) {
+      long[] values = collectValues(bounded.countValues(), bounded::readValues);
+      bounded.releaseMemory();
+      getOverflow().bounded = null;
       if (values.length > 0) {
         addRun(LongRun.writeRun(values, values.length));
       }
     }
   }
 
-  private long[] listBitmapValues() {
-    LongBitmap bitmap = getOverflow().bitmap;
-    return collectValues(bitmap.countValues(), bitmap::readValues);
-  }
-
-  private long[] collectValues(long count, Consumer<ObjIntConsumer<long[]>> source) {
+private long[] collectValues(long count, Consumer<ObjIntConsumer<long[]>> source) {
     memory.checkAvailable(2L * ByteRange.checkSize(count * Long.BYTES));
     LongArrayList values = LongArrayList.wrap(new long[(int) count], 0);
     source.accept((block, blockCount) -> values.addElements(values.size(), block, 0, blockCount));
@@ -236,11 +265,11 @@ final class LongSet {
   }
 
   /**
-   * Leaves all values in one of the bitmap, the runs and the buffer; the latter without duplicates.
+   * Leaves all values in one of the bounded set, the runs and the buffer; the latter without duplicates.
    * A second call may move them to another of the three.
    */
   private void consolidateValues() {
-    if ((hasBitmap() || hasRuns()) && !moveToBitmap(0)) {
+    if ((findBounded() != null || hasRuns()) && moveToBounded(0) == null) {
       moveBufferToRun();
     } else if (bufferSize > 1) {
       bufferSize = deduplicator.removeDuplicates(buffer, bufferSize);
@@ -248,34 +277,31 @@ final class LongSet {
   }
 
   /** Returns the {@link LongSection}s of this set. */
-  List<ByteRange> serialize(BitmapSorter sorter) {
-    ByteRange gaps = hasBitmap() && moveToBitmap(0) ? null : sortValues(sorter);
-    if (gaps != null) {
+  List<ByteRange> serialize(OffsetSorter sorter) {
+    ByteRange gaps = findBounded() != null && moveToBounded(0) != null ? null : sortValues(sorter);
+if (gaps != null) {
       return List.of(gaps);
     }
     consolidateValues();
     if (hasRuns()) {
       return getOverflow().runs.serialize();
     }
-    return hasBitmap()
-        ? List.of(getOverflow().bitmap.serialize())
-        : serializeValues(buffer, bufferSize);
+    BoundedLongSet bounded = findBounded();
+    return bounded == null ? serializeValues(buffer, bufferSize) : List.of(bounded.serialize());
   }
 
-  /** Returns the buffer and the runs as {@link LongGaps}, or null if they are too sparse. */
-  private @Nullable ByteRange sortValues(BitmapSorter sorter) {
-    if (!hasRuns() && bufferSize < MIN_COMPACTED_VALUES) {
+/** Returns the buffer and the runs as {@link LongGaps}; null if they are too many or too sparse. */
+  private @Nullable ByteRange sortValues(OffsetSorter sorter) {
+    if (!hasRuns()) {
+      return bufferSize < MIN_COMPACTED_VALUES ? null : sorter.writeGaps(buffer, bufferSize, deduplicator.getBlock());
+    }
+    LongRuns runs = getOverflow().runs;
+    if (runs.getEstimatedValueCount() + bufferSize > MAX_BUFFER_VALUES) {
       return null;
     }
-    extendBoundsToBuffer();
-    Overflow state = getOverflow();
-    long count = state.runs.getEstimatedValueCount() + bufferSize;
-    if (!sorter.beginValues(count, state.min, state.max)) {
-      return null;
-    }
-    sorter.addValues(buffer, bufferSize);
-    state.runs.readValues(sorter::addValues);
-    return sorter.drainValues(count, deduplicator.getBlock());
+    LongArrayList values = new LongArrayList(buffer, 0, bufferSize);
+    runs.readValues((block, count) -> values.addElements(values.size(), block, 0, count));
+    return sorter.writeGaps(values.elements(), values.size(), deduplicator.getBlock());
   }
 
   static List<ByteRange> serializeValues(long[] values, int count) {
@@ -293,7 +319,8 @@ final class LongSet {
     if (hasRuns()) {
       return getOverflow().runs.countDistinctValues();
     }
-    return hasBitmap() ? getOverflow().bitmap.countValues() : bufferSize;
+    BoundedLongSet bounded = findBounded();
+ return bounded == null ? bufferSize : bounded.countValues();
   }
 
   long[] listValues() {
@@ -302,6 +329,7 @@ final class LongSet {
       LongRuns runs = getOverflow().runs;
       return collectValues(runs.countDistinctValues(), runs::readDistinctValues);
     }
-    return hasBitmap() ? listBitmapValues() : Arrays.copyOf(buffer, bufferSize);
+    BoundedLongSet bounded = findBounded();
+ return bounded == null ? Arrays.copyOf(buffer, bufferSize) : collectValues(bounded.countValues(), bounded::readValues);
   }
 }

@@ -14,13 +14,13 @@ final class LongSets implements GroupValues {
 
   private final MemoryReservation memory;
   private final LongDeduplicator deduplicator;
-  private final BitmapSorter sorter;
+  private final OffsetSorter sorter;
   private LongSet[] sets = {};
   private int groupCount;
 
   LongSets(MemoryReservation memory) {
     this.memory = memory;
-    sorter = new BitmapSorter(memory);
+    sorter = new OffsetSorter(memory);
     deduplicator = new LongDeduplicator(memory);
   }
 

@@ -1,5 +1,7 @@
 package dev.skipline.engine.collect;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.memory.MemoryBudget;
@@ -141,6 +143,49 @@ class GroupValuesTest {
     }
   }
 
+  /** The range grows from a bitmap to blocks, some of which fill up, and may then become too wide. */
+  @Test
+  void setsOfWideRangesHoldEachValueOnce() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 200) / 4; seed++) {
+      Random random = new Random(seed);
+      long base = TestRows.pickElement(random, List.of(-3_000_000L, 1_000_000_000L, Long.MIN_VALUE, Long.MAX_VALUE - (1L << 28)));
+      GroupValues sets = createSets(DataType.BIGINT, TestRows.createBudget());
+      LongStream.Builder added = LongStream.builder();
+      for (int batch = 0; batch < 5; batch++) {
+        long span = 1L << random.nextInt(12, batch == 0 ? 23 : 28);
+        long first = base + random.nextLong(batch == 0 ? 1 : 1L << random.nextInt(28));
+        long[] values = random.longs(1 << random.nextInt(8, 19), first, first + span).toArray();
+        values[0] = random.nextInt(30) == 0 ? random.nextLong() : values[0];
+        for (int repeat = random.nextInt(3); repeat >= 0; repeat--) {
+          if (random.nextBoolean()) {
+            sets.addValues(new int[values.length], LongVector.of(values));
+          } else {
+            sets.addSerialized(ALL_GROUPS, serializeSet(values));
+          }
+        }
+        Arrays.stream(values).forEach(added);
+      }
+      long[] expected = added.build().sorted().distinct().toArray();
+      GroupValues copy = createSets(DataType.BIGINT, TestRows.createBudget());
+      copy.addSerialized(ALL_GROUPS, sets.serializeGroups(0, GROUP_COUNT));
+      for (GroupValues actual : List.of(sets, copy)) {
+        assertThat(actual.countValues(0)).as("seed %d", seed).isEqualTo(expected.length);
+        assertThat(Arrays.equals(listSorted(actual), expected)).as("seed %d", seed).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void denseValuesOfWideRangeTravelAsBitmap() {
+    List<Vector> states = serializeSet(new Random(1).longs(1_000_000, -70, 5_000_000).toArray());
+    assertThat(((TextVector) states.getFirst()).getLength(0)).isLessThan(650_000);
+    GroupValues merged = createSets(DataType.BIGINT, TestRows.createBudget());
+    merged.addSerialized(ALL_GROUPS, serializeSet(new long[] {-9_000_000}));
+    merged.addSerialized(ALL_GROUPS, states);
+    assertThat(listSorted(merged))
+        .isEqualTo(LongStream.concat(LongStream.of(-9_000_000), new Random(1).longs(1_000_000, -70, 5_000_000)).sorted().distinct().toArray());
+  }
+
   private static long[] listSorted(GroupValues sets) {
     return Arrays.stream(Vectors.toSortKeys(sets.readValues(0, DataType.BIGINT)))
         .sorted()
@@ -177,10 +222,11 @@ class GroupValuesTest {
     return sets.serializeGroups(0, GROUP_COUNT);
   }
 
-  @Test
-  void memoryFollowsDistinctValuesAndNotInput() {
-    GroupValues sets = createSets(DataType.BIGINT, new MemoryBudget("query", 24 << 20, null));
-    Vector values = LongVector.of(new Random(1).longs(100_000).toArray());
+  @ParameterizedTest
+  @CsvSource({"9223372036854775807, 24", "60000000, 3"})
+  void memoryFollowsDistinctValuesAndNotInput(long span, int limitMebibytes) {
+    GroupValues sets = createSets(DataType.BIGINT, new MemoryBudget("query", limitMebibytes << 20, null));
+    Vector values = LongVector.of(new Random(1).longs(0, span).distinct().limit(100_000).toArray());
     int[] groupIds = new int[values.size()];
     for (int round = 0; round < 100; round++) {
       sets.addValues(groupIds, values);

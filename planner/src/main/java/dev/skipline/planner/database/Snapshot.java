@@ -1,5 +1,6 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.planner.optimizer.LookupTable;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
@@ -41,6 +42,12 @@ public interface Snapshot extends AutoCloseable {
   default @Nullable Batch readJoinInput(
       TableQuery query, QueryContext context, Supplier<@Nullable Batch> reader) {
     return reader.get();
+  }
+
+  /** Like {@link #readJoinInput}, for a table whose key is output number {@code keyIndex}. */
+  default @Nullable LookupTable readLookupTable(
+      TableQuery query, int keyIndex, QueryContext context, Supplier<@Nullable LookupTable> builder) {
+    return builder.get();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.skipline.planner.optimizer;
 
+import java.util.Objects;
 import com.google.common.collect.MapMaker;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
@@ -52,35 +53,27 @@ final class JoinKeys {
   /** Null unless the keys are dense integers. */
   private final @Nullable KeyRange range;
 
-  /** The keys in {@code range}, as a {@link CodeArray}. */
-  private final @Nullable VectorList bitmap;
-
   /** Null if there are more keys than a list may have. */
   private final @Nullable SortedKeys sorted;
 
   private final int keyCount;
   private final boolean areUnique;
-  private final Map<Vector, Optional<Column>> columns = new MapMaker().weakKeys().makeMap();
+  private final Map<Vector, Column> columns = new MapMaker().weakKeys().makeMap();
 
   private JoinKeys(Vector column) {
-    range = KeyRange.of(column);
     boolean isListed =
         column.size() <= JoinPolicy.MAX_TABLE_ROWS
             && column.estimateOwnBytes() <= JoinPolicy.MAX_TABLE_BYTES;
+    range = isListed ? KeyRange.of(column) : null;
     int[] rows;
     if (range == null) {
-      bitmap = null;
       rows = isListed ? sortDistinctRows(column) : null;
-      keyCount = rows == null ? -1 : rows.length;
     } else {
-      TaskMemory.chargeBuffer(
-          range.length() / 4 + (isListed ? (long) Integer.BYTES * column.size() : 0));
-      long[] words = range.buildBitmap((LongVector) column);
-      bitmap = isListed ? null : createList(LongVector.of(words));
-      rows = isListed ? range.sortRows((LongVector) column, words) : null;
-      keyCount = rows == null ? BitmapKernels.countBits(words, 0, words.length) : rows.length;
+      TaskMemory.chargeBuffer(range.length() / 4 + (long) Integer.BYTES * column.size());
+      rows = range.sortRows((LongVector) column, range.buildBitmap((LongVector) column));
     }
-    areUnique = keyCount == column.size() - Vectors.countNulls(column);
+    keyCount = rows == null ? -1 : rows.length;
+areUnique = keyCount == column.size() - Vectors.countNulls(column);
     sorted =
         rows == null
             ? null
@@ -139,24 +132,12 @@ final class JoinKeys {
         && new KeySet(probeKey, sorted.keys).getBounds().isExact()) {
       return new KeySet(probeKey, sorted.keys).toCall();
     }
-    if (range != null
-        && (bitmap != null
-            || (keyCount > JoinPolicy.MAX_LISTED_KEYS && keyCount == range.length()))) {
-      List<Expression> tests = new ArrayList<>();
-      tests.add(factory.createCall(">=", probeKey, new Constant(range.first(), keyType)));
-      tests.add(
-          factory.createCall(
-              "<=", probeKey, new Constant(range.first() + range.length() - 1, keyType)));
-      if (bitmap != null && keyCount < range.length()) {
-        tests.add(
-            factory.createCall(
-                "=",
-                new KeyLookup.Direct(probeKey, bitmap, range.first(), 1).toCall(),
-                new Constant(1L, DataType.INTEGER)));
-      }
-      return Expressions.combineConjuncts(tests);
+    if (range != null && keyCount > JoinPolicy.MAX_LISTED_KEYS && keyCount == range.length()) {
+      return Expressions.combineConjuncts(List.of(
+          factory.createCall(">=", probeKey, new Constant(range.first(), keyType)),
+          factory.createCall("<=", probeKey, new Constant(range.first() + range.length() - 1, keyType))));
     }
-    if (sorted == null) {
+if (sorted == null) {
       return null;
     }
     if (keyCount > JoinPolicy.MAX_LISTED_KEYS && KeySet.supportsType(keyType)) {
@@ -173,41 +154,30 @@ final class JoinKeys {
   }
 
   /**
-   * Whether {@link #createLookup} takes {@code column} of the input whose keys are {@code keys}, in
-   * a form that is a {@link CodeArray}.
-   */
-  static boolean hasCodeArray(Vector keys, Vector column, DataType type) {
-    return of(keys)
-        .findColumn(keys, column, type)
-        .filter(prepared -> prepared.lookup.apply(Expression.TRUE) instanceof KeyLookup.Direct)
-        .isPresent();
-  }
-
-  /**
    * Returns the value of {@code column} in the row whose key equals {@code probeKey}, or else NULL.
-   * The {@code keys} are unique, and either few enough for a list or {@link #hasCodeArray}.
+   * The {@code keys} are unique, and few enough for a list.
    */
   static Expression createLookup(Expression probeKey, Vector keys, Vector column, DataType type) {
-    Column prepared = of(keys).findColumn(keys, column, type).orElseThrow();
-    return new Call(
-        "subscript",
-        List.of(
-            new Constant(prepared.values, DataType.ofArray(type)),
-            prepared.lookup.apply(probeKey).toCall()),
-        type);
+    Column prepared = of(keys).getColumn(keys, column, type);
+    return createSubscript(prepared.values, prepared.lookup.apply(probeKey), type);
   }
 
-  private Optional<Column> findColumn(Vector keys, Vector column, DataType type) {
-    Optional<Column> prepared = columns.get(column);
+  /** Returns the element of {@code values} that {@code lookup} finds. */
+  static Expression createSubscript(VectorList values, KeyLookup lookup, DataType type) {
+    return new Call("subscript", List.of(new Constant(values, DataType.ofArray(type)), lookup.toCall()), type);
+  }
+
+  private Column getColumn(Vector keys, Vector column, DataType type) {
+    Column prepared = columns.get(column);
     if (prepared == null) {
-      prepared = Optional.ofNullable(prepareColumn(keys, column, type));
+      prepared = prepareColumn(keys, column, type);
       columns.put(column, prepared);
     }
     return prepared;
   }
 
-  private @Nullable Column prepareColumn(Vector keys, Vector column, DataType type) {
-    DictionaryColumn coded = DictionaryColumn.encode(column, type);
+  private Column prepareColumn(Vector keys, Vector column, DataType type) {
+DictionaryColumn coded = DictionaryColumn.encode(column, type);
     coded = coded == null ? null : coded.sortValues();
     int width = coded == null ? 0 : CodeArray.computeWidth(coded.values().size());
     if (coded != null && range != null && range.prefersCodeArray(width)) {
@@ -223,10 +193,7 @@ final class JoinKeys {
       return new Column(
           createList(coded.values()), key -> new KeyLookup.Direct(key, list, first, width));
     }
-    if (sorted == null) {
-      return null;
-    }
-    VectorList keyList = sorted.keys;
+    VectorList keyList = Objects.requireNonNull(sorted).keys;
     int[] rows = sorted.rows;
     if (coded == null) {
       return new Column(

@@ -81,7 +81,7 @@ public final class RowEstimates {
                       <= OptimizerPolicy.MAX_REUSED_FILTER_VALUES);
     }
     return plan instanceof Plan.Scan scan
-        && !context.isOversized(scan)
+        && !context.hasFailedLookupTable(scan)
         && context.getTable(scan.table()).schema().timeColumnId() == null
         && context.getMaxCachedInputBytes(scan.table()) > 0;
   }

@@ -49,20 +49,13 @@ final class ScanJoin {
   }
 
   /** Whether scans can look up the rows of {@code build} by {@code key}. */
-  static boolean supportsKey(Plan.Rows build, Expression key) {
-    Vector keys = build.getColumn(key);
-    return JoinKeys.of(keys).areUnique()
-        && ((build.rows().rowCount() <= JoinPolicy.MAX_TABLE_ROWS
-                && build.rows().estimateBytes() <= JoinPolicy.MAX_TABLE_BYTES)
-            || (key.type().getRepresentation() == Representation.LONG
-                && build.outputs().stream()
-                    .allMatch(column ->
-                        column.equals(key)
-                            || JoinKeys.hasCodeArray(
-                                keys, build.getColumn(column), column.type()))));
+  private static boolean supportsKey(Plan.Rows build, Expression key) {
+    return build.rows().rowCount() <= JoinPolicy.MAX_TABLE_ROWS
+        && build.rows().estimateBytes() <= JoinPolicy.MAX_TABLE_BYTES
+        && JoinKeys.of(build.getColumn(key)).areUnique();
   }
 
-  /** Whether {@code plan} only filters and extends the rows of one stored table. */
+/** Whether {@code plan} only filters and extends the rows of one stored table. */
   static boolean runsOnStorageNodes(Plan plan) {
     return switch (plan) {
       case Plan.Scan _ -> true;
@@ -105,13 +98,13 @@ final class ScanJoin {
             PlanExpressions.collectColumnIds(conditions, required));
     List<Expression> expressions =
         PlanExpressions.mapExpressions(
-            columns, column -> createLookup(join, keyIndex, column, factory));
+            columns, column -> createLookup(join, keyIndex, column));
     Plan joined = Plan.Project.appendColumns(join.left(), expressions, columns);
     return conditions.isEmpty() ? joined : new Plan.Selection(joined, conditions);
   }
 
   private static Expression createLookup(
-      Plan.HashJoin join, int keyIndex, Expression column, ExpressionFactory factory) {
+      Plan.HashJoin join, int keyIndex, Expression column) {
     Plan.Rows build = (Plan.Rows) join.right();
     Expression probeKey = join.leftKeys().get(keyIndex);
     Expression key = join.rightKeys().get(keyIndex);
@@ -120,15 +113,6 @@ final class ScanJoin {
     // The probe key keeps a time bucket visible to the scan.
     if (isKey && join.kind() == JoinKind.INNER && column.type().equals(probeKey.type())) {
       return probeKey;
-    }
-    if (column.equals(key) && keys.size() > JoinPolicy.MAX_TABLE_ROWS) {
-      return new Expression.Call(
-          "case",
-          List.of(
-              requireNonNull(JoinKeys.createFilter(probeKey, keys, key.type(), factory)),
-              factory.createCast(probeKey, key.type()),
-              new Expression.Constant(null, key.type())),
-          key.type());
     }
     return JoinKeys.createLookup(probeKey, keys, build.getColumn(column), column.type());
   }

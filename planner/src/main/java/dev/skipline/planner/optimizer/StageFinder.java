@@ -1,5 +1,6 @@
 package dev.skipline.planner.optimizer;
 
+import dev.skipline.core.join.CodeArray;
 import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
 
 import dev.skipline.core.expression.Expression;
@@ -25,10 +26,10 @@ final class StageFinder {
   /**
    * A join, and those columns of its right input that the plan reads.
    *
-   * @param maxRowCount the stage is abandoned beyond this many rows
+   * @param isLookupTable whether the input becomes a {@link LookupTable} instead of rows
    */
   record Candidate(
-      Plan.Join join, List<ColumnReference> columns, double rowCount, int maxRowCount) {}
+      Plan.Join join, List<ColumnReference> columns, double rowCount, boolean isLookupTable) {}
 
   private StageFinder(PlanContext context, RowEstimates estimates) {
     this.context = context;
@@ -63,27 +64,51 @@ final class StageFinder {
     }
     Plan build = join.right();
     double rowCount = estimates.estimateRows(build);
-    if (build instanceof Plan.Rows || context.isOversized(build)) {
+    if (build instanceof Plan.Rows) {
       return hasLeftCandidate;
     }
     List<ColumnReference> columns =
         ScanFolding.retainRequired(build.outputs(), build.outputs(), inputColumns);
-    boolean isLookupTable = isCachedLookupTable(join, columns);
-    if (!isLookupTable && rowCount > computeRowLimit(join.left())) {
+    boolean isCoded = hasCachedCodes(join, columns);
+    boolean readsRows =
+        !context.isOversized(build)
+            && (rowCount <= computeRowLimit(join.left()) || (isCoded && fitsCacheAsRows(build, columns)));
+    boolean isLookupTable =
+        isCoded
+            && (!readsRows || (rowCount > OptimizerPolicy.MEDIUM_STAGE_ROWS && !fitsCacheAsRows(build, columns)))
+            && LookupTable.supportsJoin(join)
+            && streamsScan(join.left())
+            && !context.hasFailedLookupTable(build);
+    if (!readsRows && !isLookupTable) {
       return hasLeftCandidate;
     }
     if (best == null || rowCount < best.rowCount) {
-      best =
-          new Candidate(
-              join,
-              columns,
-              rowCount,
-              isLookupTable ? JoinPolicy.MAX_KEY_RANGE : OptimizerPolicy.MAX_STAGE_ROWS);
+      best = new Candidate(join, columns, rowCount, isLookupTable);
     }
     return true;
   }
 
-  private double computeRowLimit(Plan probe) {
+  /** Only scans name their arrays. A task above them would get a copy of each. */
+  private static boolean streamsScan(Plan plan) {
+    return switch (plan) {
+      case Plan.Scan _ -> true;
+      case Plan.Selection _, Plan.Project _ -> streamsScan(plan.getInputs().getFirst());
+      case Plan.Join(var kind, Plan left, Plan.Rows _, _) -> !kind.readsBuildMatches() && streamsScan(left);
+      default -> false;
+    };
+  }
+
+  private static Plan.Scan getScan(Plan reused) {
+    return (Plan.Scan) (reused instanceof Plan.Selection selection ? selection.input() : reused);
+  }
+
+  private boolean fitsCacheAsRows(Plan reused, List<ColumnReference> columns) {
+    double rowCount = estimates.estimateRows(reused);
+    return rowCount <= OptimizerPolicy.MAX_STAGE_ROWS
+        && rowCount * Estimate.estimateRowBytes(columns) <= context.getMaxCachedInputBytes(getScan(reused).table());
+  }
+
+private double computeRowLimit(Plan probe) {
     double prunedLimit =
         Math.min(
             OptimizerPolicy.MEDIUM_STAGE_ROWS,
@@ -98,7 +123,7 @@ final class StageFinder {
    * Whether the right input of {@code join} is probably cached, and becomes a few bits per key on
    * the storage nodes. It may then have any size.
    */
-  private boolean isCachedLookupTable(Plan.Join join, List<ColumnReference> columns) {
+  private boolean hasCachedCodes(Plan.Join join, List<ColumnReference> columns) {
     Plan build = join.right();
     List<Expression> keys = JoinConditions.of(join).rightKeys();
     if (join.kind().readsBuildMatches()
@@ -108,8 +133,7 @@ final class StageFinder {
         || estimates.countStreamedRows(join.left()) == 0) {
       return false;
     }
-    Plan.Scan scan =
-        (Plan.Scan) (build instanceof Plan.Selection selection ? selection.input() : build);
+    Plan.Scan scan = getScan(build);
     Estimate table = estimates.estimatePlan(scan);
     ColumnStatistics key = table.describeValues(keys.getFirst());
     double rangeLength = key.maximum() - key.minimum() + 1;
@@ -118,13 +142,20 @@ final class StageFinder {
             <= Math.min(
                 JoinPolicy.MAX_KEY_RANGE,
                 OptimizerPolicy.MAX_REUSED_KEY_SPARSITY * table.rowCount())
-        && table.rowCount() * Estimate.estimateRowBytes(columns)
-            <= context.getMaxCachedInputBytes(scan.table())
+        
         && columns.stream()
             .allMatch(column ->
                 keys.contains(column)
                     || (KeySet.supportsType(column.type())
                         && table.describeValues(column).distinctCount()
-                            <= JoinPolicy.MAX_DICTIONARY_SIZE));
+                            <= JoinPolicy.MAX_DICTIONARY_SIZE))
+        && rangeLength * countCodeBits(table, columns, keys) / Byte.SIZE
+            <= Math.min(JoinPolicy.MAX_TABLE_BYTES, context.getMaxCachedInputBytes(scan.table()));
+  }
+
+  private static int countCodeBits(Estimate table, List<ColumnReference> columns, List<Expression> keys) {
+    return columns.stream()
+        .mapToInt(column -> keys.contains(column) ? 1 : CodeArray.computeWidth((int) table.describeValues(column).distinctCount()))
+        .sum();
   }
 }

@@ -23,8 +23,17 @@ public final class StagedPlan {
   private Plan plan;
   private RowEstimates estimates;
 
-  /** An executable {@code plan} that computes the right input of {@code join}. */
-  public record Stage(Plan plan, Plan.Join join, int maxRowCount) {}
+  /**
+   * An executable {@code plan} that computes the right input of {@code join}.
+   *
+   * @param isLookupTable whether the input becomes a {@link LookupTable} instead of rows
+   */
+  public record Stage(Plan plan, Plan.Join join, boolean isLookupTable) {
+    /** Returns the index of the key among the outputs of a lookup table. */
+    public int getKeyIndex() {
+      return plan.outputs().indexOf((ColumnReference) JoinConditions.of(join).rightKeys().getFirst());
+    }
+  }
 
   public StagedPlan(Plan bound, PlanContext context) {
     this.context = context;
@@ -56,7 +65,7 @@ public final class StagedPlan {
             new Optimizer(context, estimates)
                 .optimizePlan(candidate.join().right(), candidate.columns()),
             candidate.join(),
-            candidate.maxRowCount());
+            candidate.isLookupTable());
   }
 
   /** Returns the expected rows of the whole plan. */
@@ -75,25 +84,38 @@ public final class StagedPlan {
   public void completeStage(Stage stage, int stageId, Batch rows) {
     var result = new Plan.Rows(stageId, rows, stage.plan.outputs());
 
-    if (rows.rowCount() > OptimizerPolicy.MAX_STAGE_ROWS
-        && !ScanJoin.supportsKey(result, JoinConditions.of(stage.join).rightKeys().getFirst())) {
-      abandonStage(stage);
-      return;
-    }
     plan = new DynamicFilters(context, estimates, stage.join, result).replaceStage(plan);
+    reorderJoins();
+  }
+
+  /** Replaces the join of {@code stage} by lookups in {@code table}. */
+  public void completeStage(Stage stage, LookupTable table) {
+    plan = replaceJoin(plan, stage.join, table.rewriteJoin(stage.join, stage.plan.outputs(), context.getFactory()));
+    reorderJoins();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static Plan replaceJoin(Plan root, Plan.Join join, Plan replacement) {
+    return root == join ? replacement : root.mapInputs(input -> replaceJoin(input, join, replacement));
+  }
+
+  /** Notes that the broker cannot hold the result of {@code stage} in the form that it asks for. */
+  public void abandonStage(Stage stage) {
+    if (stage.isLookupTable) {
+      context.markFailedLookupTable(stage.join.right());
+    } else {
+      context.markOversized(stage.join.right());
+    }
+    reorderJoins();
+  }
+
+  private void reorderJoins() {
     // The old estimates would keep the rows of earlier stages reachable.
     estimates = new RowEstimates(context);
     orderJoins();
   }
 
-  /** Notes that {@code stage} has too many rows to be held on the broker. */
-  public void abandonStage(Stage stage) {
-    context.markOversized(stage.join.right());
-    estimates = new RowEstimates(context);
-    orderJoins();
-  }
-
-  /** Returns an executable plan, which is correct whichever stages have run. */
+/** Returns an executable plan, which is correct whichever stages have run. */
   public Plan buildFinalPlan() {
     return new Optimizer(context, estimates).optimizePlan(plan, outputs);
   }

@@ -39,6 +39,7 @@ public final class PlanContext {
   private final TableStatistics statistics;
   private final Map<List<Long>, ColumnStatistics> describedColumns = new HashMap<>();
   private final Set<BitSet> oversizedOutputs = new HashSet<>();
+  private final Set<BitSet> failedLookupOutputs = new HashSet<>();
   private final Map<Integer, Long> foreignKeyLimits = new HashMap<>();
   private int nextColumnId;
 
@@ -117,6 +118,15 @@ public final class PlanContext {
   public boolean isOversized(Plan plan) {
     return !oversizedOutputs.isEmpty()
         && oversizedOutputs.contains(collectColumnIds(plan.outputs()));
+  }
+
+  /** Notes that the operator with the outputs of {@code plan} does not suit a lookup table. */
+  public void markFailedLookupTable(Plan plan) {
+    failedLookupOutputs.add(collectColumnIds(plan.outputs()));
+  }
+
+  public boolean hasFailedLookupTable(Plan plan) {
+    return !failedLookupOutputs.isEmpty() && failedLookupOutputs.contains(collectColumnIds(plan.outputs()));
   }
 
   public ColumnStatistics describeColumn(Table table, int columnId) {

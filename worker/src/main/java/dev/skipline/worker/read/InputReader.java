@@ -16,10 +16,18 @@ import org.jspecify.annotations.Nullable;
  * Reads the cells of a task's input: for each run of buckets, those of one source after another.
  */
 public final class InputReader implements CellReader {
-  /** The pages that an input holds at once, one of each source, add up to about this. */
+  /** The pages that an input holds at once, one of each source, may always add up to this. */
   private static final long BUFFER_BYTES = 8 << 20;
 
   private static final long MIN_PAGE_BYTES = 32 << 10;
+
+  /**
+   * With many sources, pages have this size if they fit a fraction of the free memory. One pull then
+   * usually returns all that a task needs of a source.
+   */
+  private static final long PREFERRED_PAGE_BYTES = 192 << 10;
+
+  private static final int FREE_MEMORY_DIVISOR = 12;
 
   private final PageFetcher fetcher;
   private final int remoteCount;
@@ -33,8 +41,9 @@ public final class InputReader implements CellReader {
   InputReader(
       PageFetcher.Environment environment, ExchangeProtocol.TaskInput input, long maxPageBytes) {
     remoteCount = input.sources().size();
-    long pageBytes =
-        Math.min(maxPageBytes, Math.max(MIN_PAGE_BYTES, BUFFER_BYTES / Math.max(1, remoteCount)));
+    long bufferBytes =
+        Math.max(BUFFER_BYTES, Math.min(PREFERRED_PAGE_BYTES * remoteCount, environment.memory().getAvailableBytes() / FREE_MEMORY_DIVISOR));
+    long pageBytes = Math.min(maxPageBytes, Math.max(MIN_PAGE_BYTES, bufferBytes / Math.max(1, remoteCount)));
     fetcher = new PageFetcher(environment, input.sources(), input.merge(), false, pageBytes);
     input.sources().forEach(_ -> pages.add(new ArrayDeque<>()));
     input.brokerCells().forEach(cells -> pages.add(new ArrayDeque<>(PackedRows.listAll(cells))));
