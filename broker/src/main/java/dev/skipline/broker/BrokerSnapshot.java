@@ -1,6 +1,5 @@
 package dev.skipline.broker;
 
-import dev.skipline.planner.optimizer.LookupTable;
 import dev.skipline.broker.cache.JoinInputs;
 import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.PlanResults;
@@ -25,6 +24,7 @@ import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.planner.database.TableStatistics;
 import dev.skipline.planner.fragment.FragmentedPlan;
+import dev.skipline.planner.optimizer.LookupTable;
 import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;
@@ -107,7 +107,10 @@ record BrokerSnapshot(
 
   @Override
   public @Nullable LookupTable readLookupTable(
-      TableQuery query, int keyIndex, QueryContext context, Supplier<@Nullable LookupTable> builder) {
+      TableQuery query,
+      int keyIndex,
+      QueryContext context,
+      Supplier<@Nullable LookupTable> builder) {
     return new JoinInputs(cache).readLookupTable(query, keyIndex, context, builder);
   }
 

@@ -1,8 +1,7 @@
 package dev.skipline.broker.cache;
 
-import com.google.common.hash.Hashing;
 import com.google.common.hash.HashCode;
-import dev.skipline.planner.optimizer.LookupTable;
+import com.google.common.hash.Hashing;
 import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
@@ -10,6 +9,7 @@ import dev.skipline.engine.spill.SpillPolicy;
 import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
+import dev.skipline.planner.optimizer.LookupTable;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.List;
@@ -47,8 +47,9 @@ public record JoinInputs(ResultCache cache) {
     if (getMaxInputBytes(query.table(), context) == 0) {
       return reader.get();
     }
-    ResultCache.Entry entry = cache.awaitEntry(createKey(ResultCache.createJoinInputPlan(query), query), context);
-try {
+    ResultCache.Entry entry =
+        cache.awaitEntry(createKey(ResultCache.createJoinInputPlan(query), query), context);
+    try {
       List<Batch> cached = entry.isOwned() ? null : entry.awaitResult(context);
       if (cached != null) {
         AccessPlanner.recordTableSize(query.table(), context);
@@ -65,15 +66,23 @@ try {
     }
   }
 
-/**
-   * Returns the cached table of {@code query}, or else that of {@code builder}. Null stands for rows
-   * that do not suit one, which is cached too.
+  /**
+   * Returns the cached table of {@code query}, or else that of {@code builder}. Null stands for
+   * rows that do not suit one, which is cached too.
    */
   public @Nullable LookupTable readLookupTable(
-      TableQuery query, int keyIndex, QueryContext context, Supplier<@Nullable LookupTable> builder) {
+      TableQuery query,
+      int keyIndex,
+      QueryContext context,
+      Supplier<@Nullable LookupTable> builder) {
     HashCode digest =
-        Hashing.sha256().newHasher().putBytes(ResultCache.createJoinInputPlan(query).digest().asBytes()).putInt(keyIndex).hash();
-    ResultCache.Entry entry = cache.awaitEntry(createKey(new ResultCache.Plan(digest), query), context);
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(ResultCache.createJoinInputPlan(query).digest().asBytes())
+            .putInt(keyIndex)
+            .hash();
+    ResultCache.Entry entry =
+        cache.awaitEntry(createKey(new ResultCache.Plan(digest), query), context);
     try {
       List<Batch> cached = entry.isOwned() ? null : entry.awaitResult(context);
       if (cached != null) {
@@ -82,7 +91,9 @@ try {
       }
       LookupTable table = builder.get();
       if (entry.isOwned()) {
-        entry.publishResult(table == null ? List.of() : List.of(table.toRow()), table == null ? 0 : table.estimateBytes());
+        entry.publishResult(
+            table == null ? List.of() : List.of(table.toRow()),
+            table == null ? 0 : table.estimateBytes());
       }
       return table;
     } finally {
@@ -91,6 +102,7 @@ try {
   }
 
   private static ResultCache.Key createKey(ResultCache.Plan plan, TableQuery query) {
-    return new ResultCache.Key(plan, query.table().getParts(Projection.BASE_ID).streamParts().map(Part::getId).toList());
+    return new ResultCache.Key(
+        plan, query.table().getParts(Projection.BASE_ID).streamParts().map(Part::getId).toList());
   }
 }

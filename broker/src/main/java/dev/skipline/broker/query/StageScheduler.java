@@ -1,8 +1,5 @@
 package dev.skipline.broker.query;
 
-import dev.skipline.planner.optimizer.OptimizerPolicy;
-import dev.skipline.planner.optimizer.LookupTableBuilder;
-import dev.skipline.planner.optimizer.LookupTable;
 import com.google.common.base.Predicates;
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
@@ -25,6 +22,9 @@ import dev.skipline.planner.database.TableQuery;
 import dev.skipline.planner.fragment.ExchangePolicy;
 import dev.skipline.planner.fragment.FragmentedPlan;
 import dev.skipline.planner.fragment.Fragmenter;
+import dev.skipline.planner.optimizer.LookupTable;
+import dev.skipline.planner.optimizer.LookupTableBuilder;
+import dev.skipline.planner.optimizer.OptimizerPolicy;
 import dev.skipline.planner.optimizer.RowEstimates;
 import dev.skipline.planner.optimizer.StagedPlan;
 import dev.skipline.planner.plan.PlanContext;
@@ -47,9 +47,9 @@ final class StageScheduler {
   private static final int STAGE_MEMORY_DIVISOR = 4;
 
   /** The same while a lookup table is built, which then frees most of it. */
- private static final int LOOKUP_MEMORY_DIVISOR = 2;
+  private static final int LOOKUP_MEMORY_DIVISOR = 2;
 
- private final Snapshot snapshot;
+  private final Snapshot snapshot;
   private final QueryContext query;
   private final SpillSpace spillSpace;
   private final ExchangePolicy exchangePolicy;
@@ -170,7 +170,10 @@ final class StageScheduler {
         () ->
             tryCollectRows(
                 new ExecutablePlan(stage.plan(), context),
-                Math.min(OptimizerPolicy.MAX_STAGE_ROWS, exchangePolicy.maxBroadcastRows()), Math.min(SpillPolicy.MAX_OPERATOR_BYTES, query.getMemory().getLimitBytes() / STAGE_MEMORY_DIVISOR),
+                Math.min(OptimizerPolicy.MAX_STAGE_ROWS, exchangePolicy.maxBroadcastRows()),
+                Math.min(
+                    SpillPolicy.MAX_OPERATOR_BYTES,
+                    query.getMemory().getLimitBytes() / STAGE_MEMORY_DIVISOR),
                 memory);
     return stage.plan() instanceof Plan.RemoteScan scan
         ? snapshot.readJoinInput(TableQuery.of(context.getTable(scan.table()), scan), query, reader)
@@ -178,8 +181,10 @@ final class StageScheduler {
   }
 
   /** Returns null if the rows of the stage do not suit a lookup table. */
-  private @Nullable LookupTable readLookupTable(StagedPlan.Stage stage, PlanContext context, MemoryBudget memory) {
-    if (!(stage.plan() instanceof Plan.RemoteScan scan) || exchangePolicy.maxBroadcastRows() < OptimizerPolicy.MAX_STAGE_ROWS) {
+  private @Nullable LookupTable readLookupTable(
+      StagedPlan.Stage stage, PlanContext context, MemoryBudget memory) {
+    if (!(stage.plan() instanceof Plan.RemoteScan scan)
+        || exchangePolicy.maxBroadcastRows() < OptimizerPolicy.MAX_STAGE_ROWS) {
       return null;
     }
     return snapshot.readLookupTable(
@@ -189,7 +194,13 @@ final class StageScheduler {
         () -> {
           try (BatchCursor cursor = openPlan(new ExecutablePlan(scan, context), memory)) {
             return LookupTableBuilder.tryBuildTable(
-                cursor, Vectors.getTypes(scan.outputs()), stage.getKeyIndex(), Math.min(SpillPolicy.MAX_OPERATOR_BYTES, query.getMemory().getLimitBytes() / LOOKUP_MEMORY_DIVISOR), memory);
+                cursor,
+                Vectors.getTypes(scan.outputs()),
+                stage.getKeyIndex(),
+                Math.min(
+                    SpillPolicy.MAX_OPERATOR_BYTES,
+                    query.getMemory().getLimitBytes() / LOOKUP_MEMORY_DIVISOR),
+                memory);
           }
         });
   }

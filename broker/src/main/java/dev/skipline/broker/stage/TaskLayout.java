@@ -104,7 +104,11 @@ final class TaskLayout {
     totalBytes = bytesByInput.stream().flatMapToLong(Arrays::stream).sum();
     runBytes = Math.max(policy.runBytes(), BYTES_PER_LITERAL_BYTE * operators.literalBytes);
     long minPulledBytes = policy.minPullBytes() * sourceCount;
-    long pulledBytes = Math.clamp(totalBytes / MIN_CONSUMER_NODE_COUNT, minPulledBytes, PREFERRED_PULL_FACTOR * minPulledBytes);
+    long pulledBytes =
+        Math.clamp(
+            totalBytes / MIN_CONSUMER_NODE_COUNT,
+            minPulledBytes,
+            PREFERRED_PULL_FACTOR * minPulledBytes);
     long minBytes = Math.max(Math.max(policy.minTaskBytes(), runBytes), pulledBytes);
     taskBytes =
         Math.clamp(

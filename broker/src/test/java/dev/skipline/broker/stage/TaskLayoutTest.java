@@ -40,6 +40,9 @@ class TaskLayoutTest {
     // 300 sources make each task pull at least 32 KiB from each.
     assertThat(createTasks(List.of(createEvenBuckets(64 << 20)), List.of(), 300))
         .hasSizeBetween(7, 8);
+    // With bytes for more than 16 tasks, the pulls first grow to 128 KiB.
+    assertThat(createTasks(List.of(createEvenBuckets(2L << 30)), List.of(), 300))
+        .hasSizeBetween(50, 60);
     assertThat(createTasks(List.of(createEvenBuckets(64L << 30)), List.of(), 300))
         .hasSize(Partitioning.BUCKET_COUNT);
   }

@@ -1,15 +1,15 @@
 package dev.skipline.engine.collect;
 
-import jdk.incubator.vector.VectorSpecies;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.LongVector;
 import java.util.function.ObjIntConsumer;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /** Passes the values of bitmap words to a consumer, in blocks of at least one value. */
 final class BitLister {
   private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
 
- private final long[] block;
+  private final long[] block;
   private final ObjIntConsumer<long[]> consumer;
   private int count;
 
@@ -31,7 +31,9 @@ final class BitLister {
   private static long findUsedWords(long[] words, int start) {
     long used = 0;
     for (int i = 0; i < Long.SIZE; i += SPECIES.length()) {
-      used |= LongVector.fromArray(SPECIES, words, start + i).compare(VectorOperators.NE, 0).toLong() << i;
+      used |=
+          LongVector.fromArray(SPECIES, words, start + i).compare(VectorOperators.NE, 0).toLong()
+              << i;
     }
     return used;
   }

@@ -4,10 +4,12 @@ import java.util.function.ObjIntConsumer;
 
 /** A set of the longs within a range. A <i>word index</i> is a value divided by 64. */
 sealed interface BoundedLongSet permits LongBitmap, LongBlocks {
-  /** A range has a margin of this fraction on each side, so it includes the margins of any smaller. */
- int MARGIN_DIVISOR = 32;
+  /**
+   * A range has a margin of this fraction on each side, so it includes the margins of any smaller.
+   */
+  int MARGIN_DIVISOR = 32;
 
- boolean coversWords(long first, long wordCount);
+  boolean coversWords(long first, long wordCount);
 
   /** Extends the range to the given words, which include those of all earlier calls. */
   void growRange(long first, long wordCount);

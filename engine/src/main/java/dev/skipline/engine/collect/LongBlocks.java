@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A set of longs whose bitmap would not fit the CPU cache. Each <i>block</i> of 65,536 integers has
  * a list, to which the low 16 bits of its values are appended, with their repeats. Bits are set one
- * block at a time, in the L1 cache: when the set is read, and when a list outgrows the block's bitmap.
+ * block at a time, in the L1 cache: when the set is read, and when a list outgrows the block's
+ * bitmap.
  */
 final class LongBlocks implements BoundedLongSet {
   static final int BLOCK_WORDS = 1 << (Character.SIZE - 6);
@@ -186,7 +187,8 @@ final class LongBlocks implements BoundedLongSet {
   public void addAscending(long[] values, int count) {
     for (int start = 0, end; start < count; start = end) {
       long last = values[start] | Character.MAX_VALUE;
-      int position = values[count - 1] <= last ? count - 1 : Arrays.binarySearch(values, start, count, last);
+      int position =
+          values[count - 1] <= last ? count - 1 : Arrays.binarySearch(values, start, count, last);
       end = position < 0 ? ~position : position + 1;
       long[] words = bitmaps[(int) ((last >> Character.SIZE) - firstBlock)];
       if (words == null) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A set of longs that removes duplicates in bulk. New values are appended to a buffer. A full
- * buffer moves to a {@link BoundedLongSet} if the values are dense enough, and otherwise, once it is
- * large, to {@link LongRuns}. A set never has both.
+ * buffer moves to a {@link BoundedLongSet} if the values are dense enough, and otherwise, once it
+ * is large, to {@link LongRuns}. A set never has both.
  */
 final class LongSet {
   private static final int MAX_BUFFER_VALUES = LongRuns.RUN_VALUE_COUNT;
@@ -63,12 +63,13 @@ final class LongSet {
     int index = 0;
     while (index < count) {
       BoundedLongSet bounded = findBounded();
- index = bounded == null ? index : bounded.addValues(values, index, count);
-if (index < count) {
+      index = bounded == null ? index : bounded.addValues(values, index, count);
+      if (index < count) {
         if (bufferSize == buffer.length) {
           freeBuffer();
         }
-        int copiedCount = findBounded() != null ? 1 : Math.min(count - index, buffer.length - bufferSize);
+        int copiedCount =
+            findBounded() != null ? 1 : Math.min(count - index, buffer.length - bufferSize);
         System.arraycopy(values, index, buffer, bufferSize, copiedCount);
         bufferSize += copiedCount;
         index += copiedCount;
@@ -102,7 +103,7 @@ if (index < count) {
         return;
       }
     }
-if (kind != LongSection.BITMAP || !addBitmap(section)) {
+    if (kind != LongSection.BITMAP || !addBitmap(section)) {
       LongSection.readValues(section, deduplicator.getBlock(), this::addValues);
     }
   }
@@ -125,7 +126,7 @@ if (kind != LongSection.BITMAP || !addBitmap(section)) {
     return bounded != null;
   }
 
-private void addRun(ByteRange section) {
+  private void addRun(ByteRange section) {
     LongRun run = new LongRun(section);
     extendBounds(run.getMin(), run.getMax());
     getOverflow().runs.addRun(section);
@@ -142,7 +143,7 @@ private void addRun(ByteRange section) {
     return overflow == null ? null : overflow.bounded;
   }
 
-private boolean hasRuns() {
+  private boolean hasRuns() {
     return overflow != null && !overflow.runs.isEmpty();
   }
 
@@ -170,10 +171,11 @@ private boolean hasRuns() {
     }
     BoundedLongSet bounded = findBounded();
     if (3 * bufferSize < buffer.length
-        && (bounded == null || buffer.length >= Math.min(MAX_BUFFER_VALUES, bounded.getMinBatchSize()))) {
+        && (bounded == null
+            || buffer.length >= Math.min(MAX_BUFFER_VALUES, bounded.getMinBatchSize()))) {
       return;
     }
-if (buffer.length < MAX_BUFFER_VALUES) {
+    if (buffer.length < MAX_BUFFER_VALUES) {
       buffer = memory.growArray(buffer, Math.max(4, 4L * buffer.length));
     } else {
       moveBufferToRun();
@@ -222,12 +224,17 @@ if (buffer.length < MAX_BUFFER_VALUES) {
       return current;
     }
     long count =
-        (current == null ? 0 : current.estimateValueCount()) + state.runs.getEstimatedValueCount() + bufferSize + pendingCount;
+        (current == null ? 0 : current.estimateValueCount())
+            + state.runs.getEstimatedValueCount()
+            + bufferSize
+            + pendingCount;
     state.maxBitmapWords =
         Math.max(state.maxBitmapWords, Math.clamp(MAX_SPARSE_WORDS, count, 8 * count));
     boolean needsBlocks = wordCount > MAX_BITMAP_WORDS;
     if (needsBlocks
-        ? count < Math.max(MIN_BLOCKED_VALUES, wordCount / LongBlocks.BLOCK_WORDS * MIN_VALUES_PER_BLOCK)
+        ? count
+            < Math.max(
+                MIN_BLOCKED_VALUES, wordCount / LongBlocks.BLOCK_WORDS * MIN_VALUES_PER_BLOCK)
         : wordCount > state.maxBitmapWords) {
       return null;
     }
@@ -257,7 +264,7 @@ if (buffer.length < MAX_BUFFER_VALUES) {
     }
   }
 
-private long[] collectValues(long count, Consumer<ObjIntConsumer<long[]>> source) {
+  private long[] collectValues(long count, Consumer<ObjIntConsumer<long[]>> source) {
     memory.checkAvailable(2L * ByteRange.checkSize(count * Long.BYTES));
     LongArrayList values = LongArrayList.wrap(new long[(int) count], 0);
     source.accept((block, blockCount) -> values.addElements(values.size(), block, 0, blockCount));
@@ -265,8 +272,8 @@ private long[] collectValues(long count, Consumer<ObjIntConsumer<long[]>> source
   }
 
   /**
-   * Leaves all values in one of the bounded set, the runs and the buffer; the latter without duplicates.
-   * A second call may move them to another of the three.
+   * Leaves all values in one of the bounded set, the runs and the buffer; the latter without
+   * duplicates. A second call may move them to another of the three.
    */
   private void consolidateValues() {
     if ((findBounded() != null || hasRuns()) && moveToBounded(0) == null) {
@@ -279,7 +286,7 @@ private long[] collectValues(long count, Consumer<ObjIntConsumer<long[]>> source
   /** Returns the {@link LongSection}s of this set. */
   List<ByteRange> serialize(OffsetSorter sorter) {
     ByteRange gaps = findBounded() != null && moveToBounded(0) != null ? null : sortValues(sorter);
-if (gaps != null) {
+    if (gaps != null) {
       return List.of(gaps);
     }
     consolidateValues();
@@ -290,10 +297,14 @@ if (gaps != null) {
     return bounded == null ? serializeValues(buffer, bufferSize) : List.of(bounded.serialize());
   }
 
-/** Returns the buffer and the runs as {@link LongGaps}; null if they are too many or too sparse. */
+  /**
+   * Returns the buffer and the runs as {@link LongGaps}; null if they are too many or too sparse.
+   */
   private @Nullable ByteRange sortValues(OffsetSorter sorter) {
     if (!hasRuns()) {
-      return bufferSize < MIN_COMPACTED_VALUES ? null : sorter.writeGaps(buffer, bufferSize, deduplicator.getBlock());
+      return bufferSize < MIN_COMPACTED_VALUES
+          ? null
+          : sorter.writeGaps(buffer, bufferSize, deduplicator.getBlock());
     }
     LongRuns runs = getOverflow().runs;
     if (runs.getEstimatedValueCount() + bufferSize > MAX_BUFFER_VALUES) {
@@ -320,7 +331,7 @@ if (gaps != null) {
       return getOverflow().runs.countDistinctValues();
     }
     BoundedLongSet bounded = findBounded();
- return bounded == null ? bufferSize : bounded.countValues();
+    return bounded == null ? bufferSize : bounded.countValues();
   }
 
   long[] listValues() {
@@ -330,6 +341,8 @@ if (gaps != null) {
       return collectValues(runs.countDistinctValues(), runs::readDistinctValues);
     }
     BoundedLongSet bounded = findBounded();
- return bounded == null ? Arrays.copyOf(buffer, bufferSize) : collectValues(bounded.countValues(), bounded::readValues);
+    return bounded == null
+        ? Arrays.copyOf(buffer, bufferSize)
+        : collectValues(bounded.countValues(), bounded::readValues);
   }
 }

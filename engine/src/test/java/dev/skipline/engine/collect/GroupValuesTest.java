@@ -1,7 +1,5 @@
 package dev.skipline.engine.collect;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.memory.MemoryBudget;
@@ -23,6 +21,8 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupValuesTest {
   private static final int GROUP_COUNT = 3;
@@ -143,12 +143,17 @@ class GroupValuesTest {
     }
   }
 
-  /** The range grows from a bitmap to blocks, some of which fill up, and may then become too wide. */
+  /**
+   * The range grows from a bitmap to blocks, some of which fill up, and may then become too wide.
+   */
   @Test
   void setsOfWideRangesHoldEachValueOnce() {
     for (int seed = 0; seed < Integer.getInteger("seeds", 200) / 4; seed++) {
       Random random = new Random(seed);
-      long base = TestRows.pickElement(random, List.of(-3_000_000L, 1_000_000_000L, Long.MIN_VALUE, Long.MAX_VALUE - (1L << 28)));
+      long base =
+          TestRows.pickElement(
+              random,
+              List.of(-3_000_000L, 1_000_000_000L, Long.MIN_VALUE, Long.MAX_VALUE - (1L << 28)));
       GroupValues sets = createSets(DataType.BIGINT, TestRows.createBudget());
       LongStream.Builder added = LongStream.builder();
       for (int batch = 0; batch < 5; batch++) {
@@ -183,7 +188,12 @@ class GroupValuesTest {
     merged.addSerialized(ALL_GROUPS, serializeSet(new long[] {-9_000_000}));
     merged.addSerialized(ALL_GROUPS, states);
     assertThat(listSorted(merged))
-        .isEqualTo(LongStream.concat(LongStream.of(-9_000_000), new Random(1).longs(1_000_000, -70, 5_000_000)).sorted().distinct().toArray());
+        .isEqualTo(
+            LongStream.concat(
+                    LongStream.of(-9_000_000), new Random(1).longs(1_000_000, -70, 5_000_000))
+                .sorted()
+                .distinct()
+                .toArray());
   }
 
   private static long[] listSorted(GroupValues sets) {
@@ -225,7 +235,8 @@ class GroupValuesTest {
   @ParameterizedTest
   @CsvSource({"9223372036854775807, 24", "60000000, 3"})
   void memoryFollowsDistinctValuesAndNotInput(long span, int limitMebibytes) {
-    GroupValues sets = createSets(DataType.BIGINT, new MemoryBudget("query", limitMebibytes << 20, null));
+    GroupValues sets =
+        createSets(DataType.BIGINT, new MemoryBudget("query", limitMebibytes << 20, null));
     Vector values = LongVector.of(new Random(1).longs(0, span).distinct().limit(100_000).toArray());
     int[] groupIds = new int[values.size()];
     for (int round = 0; round < 100; round++) {

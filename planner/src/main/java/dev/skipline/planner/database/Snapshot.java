@@ -1,12 +1,12 @@
 package dev.skipline.planner.database;
 
-import dev.skipline.planner.optimizer.LookupTable;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.planner.fragment.FragmentedPlan;
+import dev.skipline.planner.optimizer.LookupTable;
 import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,10 @@ public interface Snapshot extends AutoCloseable {
 
   /** Like {@link #readJoinInput}, for a table whose key is output number {@code keyIndex}. */
   default @Nullable LookupTable readLookupTable(
-      TableQuery query, int keyIndex, QueryContext context, Supplier<@Nullable LookupTable> builder) {
+      TableQuery query,
+      int keyIndex,
+      QueryContext context,
+      Supplier<@Nullable LookupTable> builder) {
     return builder.get();
   }
 

@@ -1,6 +1,5 @@
 package dev.skipline.planner.optimizer;
 
-import java.util.Objects;
 import com.google.common.collect.MapMaker;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
@@ -23,12 +22,10 @@ import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.RowSorter;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.storage.encoding.BitmapKernels;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +70,7 @@ final class JoinKeys {
       rows = range.sortRows((LongVector) column, range.buildBitmap((LongVector) column));
     }
     keyCount = rows == null ? -1 : rows.length;
-areUnique = keyCount == column.size() - Vectors.countNulls(column);
+    areUnique = keyCount == column.size() - Vectors.countNulls(column);
     sorted =
         rows == null
             ? null
@@ -133,11 +130,13 @@ areUnique = keyCount == column.size() - Vectors.countNulls(column);
       return new KeySet(probeKey, sorted.keys).toCall();
     }
     if (range != null && keyCount > JoinPolicy.MAX_LISTED_KEYS && keyCount == range.length()) {
-      return Expressions.combineConjuncts(List.of(
-          factory.createCall(">=", probeKey, new Constant(range.first(), keyType)),
-          factory.createCall("<=", probeKey, new Constant(range.first() + range.length() - 1, keyType))));
+      return Expressions.combineConjuncts(
+          List.of(
+              factory.createCall(">=", probeKey, new Constant(range.first(), keyType)),
+              factory.createCall(
+                  "<=", probeKey, new Constant(range.first() + range.length() - 1, keyType))));
     }
-if (sorted == null) {
+    if (sorted == null) {
       return null;
     }
     if (keyCount > JoinPolicy.MAX_LISTED_KEYS && KeySet.supportsType(keyType)) {
@@ -164,7 +163,8 @@ if (sorted == null) {
 
   /** Returns the element of {@code values} that {@code lookup} finds. */
   static Expression createSubscript(VectorList values, KeyLookup lookup, DataType type) {
-    return new Call("subscript", List.of(new Constant(values, DataType.ofArray(type)), lookup.toCall()), type);
+    return new Call(
+        "subscript", List.of(new Constant(values, DataType.ofArray(type)), lookup.toCall()), type);
   }
 
   private Column getColumn(Vector keys, Vector column, DataType type) {
@@ -177,7 +177,7 @@ if (sorted == null) {
   }
 
   private Column prepareColumn(Vector keys, Vector column, DataType type) {
-DictionaryColumn coded = DictionaryColumn.encode(column, type);
+    DictionaryColumn coded = DictionaryColumn.encode(column, type);
     coded = coded == null ? null : coded.sortValues();
     int width = coded == null ? 0 : CodeArray.computeWidth(coded.values().size());
     if (coded != null && range != null && range.prefersCodeArray(width)) {

@@ -14,12 +14,12 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorList;
+import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import dev.skipline.engine.plan.BrokerExpressions;
 
 /**
  * A large join input with unique, dense integer keys, as a few bits for each integer from {@code
@@ -45,7 +45,9 @@ public record LookupTable(
         && join.conditions().stream().noneMatch(BrokerExpressions::requiresBroker);
   }
 
-  /** Returns a plan without {@code join}, whose right input has the {@code outputs} of this table. */
+  /**
+   * Returns a plan without {@code join}, whose right input has the {@code outputs} of this table.
+   */
   Plan rewriteJoin(Plan.Join join, List<ColumnReference> outputs, ExpressionFactory factory) {
     JoinConditions conditions = JoinConditions.of(join);
     Expression probeKey = conditions.leftKeys().getFirst();
@@ -53,7 +55,8 @@ public record LookupTable(
     Expression matches = createFilter(probeKey, key.type(), factory);
     if (join.kind() == JoinKind.ANTI) {
       matches =
-          factory.createCall("or", factory.createCall("is_null", probeKey), factory.createCall("not", matches));
+          factory.createCall(
+              "or", factory.createCall("is_null", probeKey), factory.createCall("not", matches));
     }
     Plan probe =
         join.kind() == JoinKind.LEFT
@@ -64,25 +67,34 @@ public record LookupTable(
     }
     Expression keyValue = factory.createCast(probeKey, key.type());
     if (join.kind() == JoinKind.LEFT) {
-      keyValue = new Call("case", List.of(matches, keyValue, new Constant(null, key.type())), key.type());
+      keyValue =
+          new Call("case", List.of(matches, keyValue, new Constant(null, key.type())), key.type());
     }
     var remainingColumns = columns.iterator();
     List<Expression> expressions = new ArrayList<>();
     for (ColumnReference output : outputs) {
-      expressions.add(output.equals(key) ? keyValue : createLookup(probeKey, remainingColumns.next(), output.type()));
+      expressions.add(
+          output.equals(key)
+              ? keyValue
+              : createLookup(probeKey, remainingColumns.next(), output.type()));
     }
     Plan joined = Plan.Project.appendColumns(probe, expressions, outputs);
-    return conditions.residuals().isEmpty() ? joined : new Plan.Selection(joined, conditions.residuals());
+    return conditions.residuals().isEmpty()
+        ? joined
+        : new Plan.Selection(joined, conditions.residuals());
   }
 
-  private Expression createFilter(Expression probeKey, DataType keyType, ExpressionFactory factory) {
+  private Expression createFilter(
+      Expression probeKey, DataType keyType, ExpressionFactory factory) {
     List<Expression> tests = new ArrayList<>();
     tests.add(factory.createCall(">=", probeKey, new Constant(minKey, keyType)));
     tests.add(factory.createCall("<=", probeKey, new Constant(maxKey, keyType)));
     if (keyCount <= maxKey - minKey) {
       tests.add(
           factory.createCall(
-              "=", new KeyLookup.Direct(probeKey, keyBitmap, minKey, 1).toCall(), new Constant(1L, DataType.INTEGER)));
+              "=",
+              new KeyLookup.Direct(probeKey, keyBitmap, minKey, 1).toCall(),
+              new Constant(1L, DataType.INTEGER)));
     }
     return Expressions.combineConjuncts(tests);
   }
@@ -103,21 +115,30 @@ public record LookupTable(
     return listArrays().stream().mapToLong(VectorList::estimateBytes).sum();
   }
 
-  /** Returns this table as one row, for a cache. It shares the arrays, and with them their digests. */
+  /**
+   * Returns this table as one row, for a cache. It shares the arrays, and with them their digests.
+   */
   public Batch toRow() {
     List<Vector> fields = new ArrayList<>();
-    List.of(minKey, maxKey, keyCount).forEach(number -> fields.add(LongVector.of(new long[] {number})));
+    List.of(minKey, maxKey, keyCount)
+        .forEach(number -> fields.add(LongVector.of(new long[] {number})));
     listArrays().forEach(array -> fields.add(new ObjectVector(1, new Object[] {array}, null)));
     return new Batch(1, fields);
   }
 
   /** The inverse of {@link #toRow}. */
   public static LookupTable fromRow(Batch row) {
-    List<Object> fields = row.columns().stream().map(field -> Objects.requireNonNull(field.getValue(0))).toList();
+    List<Object> fields =
+        row.columns().stream().map(field -> Objects.requireNonNull(field.getValue(0))).toList();
     List<Column> columns = new ArrayList<>();
     for (int index = 4; index < fields.size(); index += 2) {
       columns.add(new Column((VectorList) fields.get(index), (VectorList) fields.get(index + 1)));
     }
-    return new LookupTable((Long) fields.get(0), (Long) fields.get(1), (Long) fields.get(2), (VectorList) fields.get(3), columns);
+    return new LookupTable(
+        (Long) fields.get(0),
+        (Long) fields.get(1),
+        (Long) fields.get(2),
+        (VectorList) fields.get(3),
+        columns);
   }
 }

@@ -8,7 +8,6 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.group.GroupTable;
 import dev.skipline.engine.vector.Vectors;
@@ -37,7 +36,8 @@ public final class LookupTableBuilder {
   private long maxKey = Long.MIN_VALUE;
   private long keyCount;
 
-  private LookupTableBuilder(List<DataType> types, int keyIndex, long maxBytes, MemoryBudget memory) {
+  private LookupTableBuilder(
+      List<DataType> types, int keyIndex, long maxBytes, MemoryBudget memory) {
     this.keyIndex = keyIndex;
     this.maxBytes = maxBytes;
     this.memory = memory;
@@ -48,8 +48,8 @@ public final class LookupTableBuilder {
   }
 
   /**
-   * Returns the table of the rows of {@code cursor}, charged to {@code memory}. Returns null if a key
-   * repeats, a column has too many values, or the work needs over {@code maxBytes}.
+   * Returns the table of the rows of {@code cursor}, charged to {@code memory}. Returns null if a
+   * key repeats, a column has too many values, or the work needs over {@code maxBytes}.
    */
   public static @Nullable LookupTable tryBuildTable(
       BatchCursor cursor, List<DataType> types, int keyIndex, long maxBytes, MemoryBudget memory) {
@@ -73,7 +73,8 @@ public final class LookupTableBuilder {
     int[][] ids = new int[valueIndexes.length][batch.rowCount()];
     for (int column = 0; column < ids.length; column++) {
       GroupTable dictionary = dictionaries.get(column);
-      dictionary.addKeys(new Batch(batch.rowCount(), List.of(batch.getColumn(valueIndexes[column]))), ids[column]);
+      dictionary.addKeys(
+          new Batch(batch.rowCount(), List.of(batch.getColumn(valueIndexes[column]))), ids[column]);
       if (dictionary.getGroupCount() > JoinPolicy.MAX_DICTIONARY_SIZE) {
         return false;
       }
@@ -108,7 +109,8 @@ public final class LookupTableBuilder {
   /** Returns null if a new page would exceed {@link #maxBytes}. */
   private @Nullable Page findOrCreatePage(long index) {
     Page page = pages.get(index);
-    if (page == null && tryReserveBits(PAGE_KEYS * (1L + (long) Character.SIZE * valueIndexes.length))) {
+    if (page == null
+        && tryReserveBits(PAGE_KEYS * (1L + (long) Character.SIZE * valueIndexes.length))) {
       page = new Page(new long[PAGE_KEYS / Long.SIZE], new char[valueIndexes.length][PAGE_KEYS]);
       pages.put(index, page);
     }
@@ -127,7 +129,10 @@ public final class LookupTableBuilder {
   private @Nullable LookupTable buildTable() {
     long span = maxKey - minKey;
     long bitsPerKey =
-        1 + dictionaries.stream().mapToLong(values -> CodeArray.computeWidth(values.getGroupCount())).sum();
+        1
+            + dictionaries.stream()
+                .mapToLong(values -> CodeArray.computeWidth(values.getGroupCount()))
+                .sum();
     if (keyCount == 0
         || span < 0
         || span >= JoinPolicy.MAX_KEY_RANGE
@@ -142,12 +147,16 @@ public final class LookupTableBuilder {
       IntStream.range(0, valueCount).forEach(id -> ids[id] = (char) id);
       // Equal tables then have equal digests, on any broker and however their rows arrived.
       DictionaryColumn sorted =
-          new DictionaryColumn(dictionary.selectKeys(Vectors.createSequence(0, valueCount)).getColumn(0), ids).sortValues();
+          new DictionaryColumn(
+                  dictionary.selectKeys(Vectors.createSequence(0, valueCount)).getColumn(0), ids)
+              .sortValues();
       int column = columns.size();
       columns.add(
           new LookupTable.Column(
               new VectorList(Vectors.compactText(sorted.values())),
-              packCodes(CodeArray.computeWidth(valueCount), (page, offset) -> sorted.codes()[page.ids[column][offset]] + 1)));
+              packCodes(
+                  CodeArray.computeWidth(valueCount),
+                  (page, offset) -> sorted.codes()[page.ids[column][offset]] + 1)));
     }
     return new LookupTable(minKey, maxKey, keyCount, packCodes(1, (_, _) -> 1), columns);
   }
@@ -160,12 +169,18 @@ public final class LookupTableBuilder {
     long[] words = CodeArray.createWords((int) (maxKey - minKey) + 1, width);
     for (Long2ObjectMap.Entry<Page> entry : pages.long2ObjectEntrySet()) {
       Cancellation.checkCurrent();
-      packPage(entry.getValue(), (int) ((entry.getLongKey() << Character.SIZE) - minKey), width, source, words);
+      packPage(
+          entry.getValue(),
+          (int) ((entry.getLongKey() << Character.SIZE) - minKey),
+          width,
+          source,
+          words);
     }
     return new VectorList(LongVector.of(words));
   }
 
-  private static void packPage(Page page, int firstIndex, int width, CodeSource source, long[] words) {
+  private static void packPage(
+      Page page, int firstIndex, int width, CodeSource source, long[] words) {
     for (int word = 0; word < page.keyBits.length; word++) {
       for (long bits = page.keyBits[word]; bits != 0; bits &= bits - 1) {
         int offset = word * Long.SIZE + Long.numberOfTrailingZeros(bits);

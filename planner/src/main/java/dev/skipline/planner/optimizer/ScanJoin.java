@@ -1,13 +1,10 @@
 package dev.skipline.planner.optimizer;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Iterables;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.join.JoinPolicy;
-import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -55,7 +52,7 @@ final class ScanJoin {
         && JoinKeys.of(build.getColumn(key)).areUnique();
   }
 
-/** Whether {@code plan} only filters and extends the rows of one stored table. */
+  /** Whether {@code plan} only filters and extends the rows of one stored table. */
   static boolean runsOnStorageNodes(Plan plan) {
     return switch (plan) {
       case Plan.Scan _ -> true;
@@ -97,14 +94,12 @@ final class ScanJoin {
             build.outputs(),
             PlanExpressions.collectColumnIds(conditions, required));
     List<Expression> expressions =
-        PlanExpressions.mapExpressions(
-            columns, column -> createLookup(join, keyIndex, column));
+        PlanExpressions.mapExpressions(columns, column -> createLookup(join, keyIndex, column));
     Plan joined = Plan.Project.appendColumns(join.left(), expressions, columns);
     return conditions.isEmpty() ? joined : new Plan.Selection(joined, conditions);
   }
 
-  private static Expression createLookup(
-      Plan.HashJoin join, int keyIndex, Expression column) {
+  private static Expression createLookup(Plan.HashJoin join, int keyIndex, Expression column) {
     Plan.Rows build = (Plan.Rows) join.right();
     Expression probeKey = join.leftKeys().get(keyIndex);
     Expression key = join.rightKeys().get(keyIndex);

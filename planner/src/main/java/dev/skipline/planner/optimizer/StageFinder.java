@@ -1,10 +1,10 @@
 package dev.skipline.planner.optimizer;
 
-import dev.skipline.core.join.CodeArray;
 import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.join.CodeArray;
 import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.join.KeySet;
 import dev.skipline.engine.plan.Plan;
@@ -72,10 +72,13 @@ final class StageFinder {
     boolean isCoded = hasCachedCodes(join, columns);
     boolean readsRows =
         !context.isOversized(build)
-            && (rowCount <= computeRowLimit(join.left()) || (isCoded && fitsCacheAsRows(build, columns)));
+            && (rowCount <= computeRowLimit(join.left())
+                || (isCoded && fitsCacheAsRows(build, columns)));
     boolean isLookupTable =
         isCoded
-            && (!readsRows || (rowCount > OptimizerPolicy.MEDIUM_STAGE_ROWS && !fitsCacheAsRows(build, columns)))
+            && (!readsRows
+                || (rowCount > OptimizerPolicy.MEDIUM_STAGE_ROWS
+                    && !fitsCacheAsRows(build, columns)))
             && LookupTable.supportsJoin(join)
             && streamsScan(join.left())
             && !context.hasFailedLookupTable(build);
@@ -93,7 +96,8 @@ final class StageFinder {
     return switch (plan) {
       case Plan.Scan _ -> true;
       case Plan.Selection _, Plan.Project _ -> streamsScan(plan.getInputs().getFirst());
-      case Plan.Join(var kind, Plan left, Plan.Rows _, _) -> !kind.readsBuildMatches() && streamsScan(left);
+      case Plan.Join(var kind, Plan left, Plan.Rows _, _) ->
+          !kind.readsBuildMatches() && streamsScan(left);
       default -> false;
     };
   }
@@ -105,10 +109,11 @@ final class StageFinder {
   private boolean fitsCacheAsRows(Plan reused, List<ColumnReference> columns) {
     double rowCount = estimates.estimateRows(reused);
     return rowCount <= OptimizerPolicy.MAX_STAGE_ROWS
-        && rowCount * Estimate.estimateRowBytes(columns) <= context.getMaxCachedInputBytes(getScan(reused).table());
+        && rowCount * Estimate.estimateRowBytes(columns)
+            <= context.getMaxCachedInputBytes(getScan(reused).table());
   }
 
-private double computeRowLimit(Plan probe) {
+  private double computeRowLimit(Plan probe) {
     double prunedLimit =
         Math.min(
             OptimizerPolicy.MEDIUM_STAGE_ROWS,
@@ -142,7 +147,6 @@ private double computeRowLimit(Plan probe) {
             <= Math.min(
                 JoinPolicy.MAX_KEY_RANGE,
                 OptimizerPolicy.MAX_REUSED_KEY_SPARSITY * table.rowCount())
-        
         && columns.stream()
             .allMatch(column ->
                 keys.contains(column)
@@ -153,9 +157,13 @@ private double computeRowLimit(Plan probe) {
             <= Math.min(JoinPolicy.MAX_TABLE_BYTES, context.getMaxCachedInputBytes(scan.table()));
   }
 
-  private static int countCodeBits(Estimate table, List<ColumnReference> columns, List<Expression> keys) {
+  private static int countCodeBits(
+      Estimate table, List<ColumnReference> columns, List<Expression> keys) {
     return columns.stream()
-        .mapToInt(column -> keys.contains(column) ? 1 : CodeArray.computeWidth((int) table.describeValues(column).distinctCount()))
+        .mapToInt(column ->
+            keys.contains(column)
+                ? 1
+                : CodeArray.computeWidth((int) table.describeValues(column).distinctCount()))
         .sum();
   }
 }

@@ -31,7 +31,8 @@ public final class StagedPlan {
   public record Stage(Plan plan, Plan.Join join, boolean isLookupTable) {
     /** Returns the index of the key among the outputs of a lookup table. */
     public int getKeyIndex() {
-      return plan.outputs().indexOf((ColumnReference) JoinConditions.of(join).rightKeys().getFirst());
+      return plan.outputs()
+          .indexOf((ColumnReference) JoinConditions.of(join).rightKeys().getFirst());
     }
   }
 
@@ -90,13 +91,19 @@ public final class StagedPlan {
 
   /** Replaces the join of {@code stage} by lookups in {@code table}. */
   public void completeStage(Stage stage, LookupTable table) {
-    plan = replaceJoin(plan, stage.join, table.rewriteJoin(stage.join, stage.plan.outputs(), context.getFactory()));
+    plan =
+        replaceJoin(
+            plan,
+            stage.join,
+            table.rewriteJoin(stage.join, stage.plan.outputs(), context.getFactory()));
     reorderJoins();
   }
 
   @SuppressWarnings("ReferenceEquality")
   private static Plan replaceJoin(Plan root, Plan.Join join, Plan replacement) {
-    return root == join ? replacement : root.mapInputs(input -> replaceJoin(input, join, replacement));
+    return root == join
+        ? replacement
+        : root.mapInputs(input -> replaceJoin(input, join, replacement));
   }
 
   /** Notes that the broker cannot hold the result of {@code stage} in the form that it asks for. */
@@ -115,7 +122,7 @@ public final class StagedPlan {
     orderJoins();
   }
 
-/** Returns an executable plan, which is correct whichever stages have run. */
+  /** Returns an executable plan, which is correct whichever stages have run. */
   public Plan buildFinalPlan() {
     return new Optimizer(context, estimates).optimizePlan(plan, outputs);
   }

@@ -126,7 +126,8 @@ public final class PlanContext {
   }
 
   public boolean hasFailedLookupTable(Plan plan) {
-    return !failedLookupOutputs.isEmpty() && failedLookupOutputs.contains(collectColumnIds(plan.outputs()));
+    return !failedLookupOutputs.isEmpty()
+        && failedLookupOutputs.contains(collectColumnIds(plan.outputs()));
   }
 
   public ColumnStatistics describeColumn(Table table, int columnId) {

@@ -83,7 +83,8 @@ class LookupTableTest {
     long lastKey = firstKey + (ROW_COUNT - 1L) * step;
     long[] probes =
         Stream.of(
-                LongStream.range(-70, (long) ROW_COUNT * step + 70).map(offset -> firstKey + offset),
+                LongStream.range(-70, (long) ROW_COUNT * step + 70)
+                    .map(offset -> firstKey + offset),
                 LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE, 1L << 32, firstKey))
             .flatMapToLong(keys -> keys)
             .toArray();
@@ -96,7 +97,8 @@ class LookupTableTest {
             .toList();
     for (int row = 0; row < probes.length; row++) {
       long key = probes[row];
-      boolean matches = !nulls[row] && key >= firstKey && key <= lastKey && (key - firstKey) % step == 0;
+      boolean matches =
+          !nulls[row] && key >= firstKey && key <= lastKey && (key - firstKey) % step == 0;
       assertThat(results.get(1).getValue(row))
           .as("value of %d", key)
           .isEqualTo(matches ? (Long) (long) Math.floorMod(key, valueCount) : null);

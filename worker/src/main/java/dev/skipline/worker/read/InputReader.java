@@ -22,8 +22,8 @@ public final class InputReader implements CellReader {
   private static final long MIN_PAGE_BYTES = 32 << 10;
 
   /**
-   * With many sources, pages have this size if they fit a fraction of the free memory. One pull then
-   * usually returns all that a task needs of a source.
+   * With many sources, pages have this size if they fit a fraction of the free memory. One pull
+   * then usually returns all that a task needs of a source.
    */
   private static final long PREFERRED_PAGE_BYTES = 192 << 10;
 
@@ -42,8 +42,13 @@ public final class InputReader implements CellReader {
       PageFetcher.Environment environment, ExchangeProtocol.TaskInput input, long maxPageBytes) {
     remoteCount = input.sources().size();
     long bufferBytes =
-        Math.max(BUFFER_BYTES, Math.min(PREFERRED_PAGE_BYTES * remoteCount, environment.memory().getAvailableBytes() / FREE_MEMORY_DIVISOR));
-    long pageBytes = Math.min(maxPageBytes, Math.max(MIN_PAGE_BYTES, bufferBytes / Math.max(1, remoteCount)));
+        Math.max(
+            BUFFER_BYTES,
+            Math.min(
+                PREFERRED_PAGE_BYTES * remoteCount,
+                environment.memory().getAvailableBytes() / FREE_MEMORY_DIVISOR));
+    long pageBytes =
+        Math.min(maxPageBytes, Math.max(MIN_PAGE_BYTES, bufferBytes / Math.max(1, remoteCount)));
     fetcher = new PageFetcher(environment, input.sources(), input.merge(), false, pageBytes);
     input.sources().forEach(_ -> pages.add(new ArrayDeque<>()));
     input.brokerCells().forEach(cells -> pages.add(new ArrayDeque<>(PackedRows.listAll(cells))));
