@@ -24,7 +24,7 @@ import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.planner.database.TableStatistics;
 import dev.skipline.planner.fragment.FragmentedPlan;
-import dev.skipline.planner.optimizer.LookupTable;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;

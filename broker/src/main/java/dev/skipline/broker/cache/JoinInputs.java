@@ -9,7 +9,7 @@ import dev.skipline.engine.spill.SpillPolicy;
 import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
-import dev.skipline.planner.optimizer.LookupTable;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.List;

@@ -6,7 +6,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.planner.fragment.FragmentedPlan;
-import dev.skipline.planner.optimizer.LookupTable;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;

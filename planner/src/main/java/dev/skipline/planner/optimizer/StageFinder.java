@@ -1,5 +1,6 @@
 package dev.skipline.planner.optimizer;
 
+import dev.skipline.core.join.LookupTable;
 import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
 
 import dev.skipline.core.expression.Expression;
@@ -79,7 +80,7 @@ final class StageFinder {
             && (!readsRows
                 || (rowCount > OptimizerPolicy.MEDIUM_STAGE_ROWS
                     && !fitsCacheAsRows(build, columns)))
-            && LookupTable.supportsJoin(join)
+            && LookupJoin.supportsJoin(join)
             && streamsScan(join.left())
             && !context.hasFailedLookupTable(build);
     if (!readsRows && !isLookupTable) {

@@ -1,5 +1,6 @@
 package dev.skipline.planner.optimizer;
 
+import dev.skipline.core.join.LookupTable;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -95,7 +96,7 @@ public final class StagedPlan {
         replaceJoin(
             plan,
             stage.join,
-            table.rewriteJoin(stage.join, stage.plan.outputs(), context.getFactory()));
+            new LookupJoin(table).rewriteJoin(stage.join, stage.plan.outputs(), context.getFactory()));
     reorderJoins();
   }
 

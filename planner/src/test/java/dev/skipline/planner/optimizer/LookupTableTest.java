@@ -1,5 +1,8 @@
 package dev.skipline.planner.optimizer;
 
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.engine.operator.LookupTableBuilder;
+import dev.skipline.core.join.LookupTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -59,6 +62,15 @@ class LookupTableTest {
         BatchCursor.of(batches), List.of(VALUE.type(), KEY.type()), 1, MAX_BYTES, memory);
   }
 
+  private static Plan rewriteJoin(LookupTable table, JoinKind kind) {
+    var join = new Plan.Join(kind, new Plan.Scan("fact", 0, List.of(PROBE_KEY)), new Plan.Scan("dimension", 1, List.of(VALUE, KEY)), List.of(FACTORY.createCall("=", PROBE_KEY, KEY)));
+    return new LookupJoin(table).rewriteJoin(join, List.of(VALUE, KEY), FACTORY);
+  }
+
+  private static Vector evaluateFilter(Plan selection, Vector keys) {
+    return ExpressionEvaluator.evaluate(Expressions.combineConjuncts(((Plan.Selection) selection).conjuncts()), _ -> keys, keys.size());
+  }
+
   @ParameterizedTest
   @CsvSource({
     "-77, 1, 1",
@@ -73,13 +85,8 @@ class LookupTableTest {
     assertThat(memory.getReservedBytes()).isEqualTo(table.estimateBytes());
     assertThat(LookupTable.fromRow(buildTable(createKeys(firstKey, step), valueCount, 2).toRow()))
         .isEqualTo(table);
-    var join =
-        new Plan.Join(
-            JoinKind.LEFT,
-            new Plan.Scan("fact", 0, List.of(PROBE_KEY)),
-            new Plan.Scan("dimension", 1, List.of(VALUE, KEY)),
-            List.of(FACTORY.createCall("=", PROBE_KEY, KEY)));
-    var project = (Plan.Project) table.rewriteJoin(join, List.of(VALUE, KEY), FACTORY);
+    
+    var project = (Plan.Project) rewriteJoin(table, JoinKind.LEFT);
     long lastKey = firstKey + (ROW_COUNT - 1L) * step;
     long[] probes =
         Stream.of(
@@ -95,6 +102,8 @@ class LookupTableTest {
         project.expressions().stream()
             .map(expression -> ExpressionEvaluator.evaluate(expression, _ -> input, probes.length))
             .toList();
+    Vector semiMatches = evaluateFilter(rewriteJoin(table, JoinKind.SEMI), input);
+    Vector antiMatches = evaluateFilter(rewriteJoin(table, JoinKind.ANTI), input);
     for (int row = 0; row < probes.length; row++) {
       long key = probes[row];
       boolean matches =
@@ -103,6 +112,8 @@ class LookupTableTest {
           .as("value of %d", key)
           .isEqualTo(matches ? (Long) (long) Math.floorMod(key, valueCount) : null);
       assertThat(results.get(2).getValue(row)).as("key %d", key).isEqualTo(matches ? key : null);
+      assertThat(Long.valueOf(1).equals(semiMatches.getValue(row))).isEqualTo(matches);
+      assertThat(Long.valueOf(1).equals(antiMatches.getValue(row))).isEqualTo(!matches);
     }
   }
 

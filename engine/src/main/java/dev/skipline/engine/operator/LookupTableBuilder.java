@@ -1,5 +1,8 @@
-package dev.skipline.planner.optimizer;
+package dev.skipline.engine.operator;
 
+import dev.skipline.engine.sort.RowSorter;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.join.CodeArray;
 import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.memory.MemoryBudget;
@@ -143,22 +146,19 @@ public final class LookupTableBuilder {
     List<LookupTable.Column> columns = new ArrayList<>();
     for (GroupTable dictionary : dictionaries) {
       int valueCount = dictionary.getGroupCount();
-      char[] ids = new char[valueCount];
-      IntStream.range(0, valueCount).forEach(id -> ids[id] = (char) id);
       // Equal tables then have equal digests, on any broker and however their rows arrived.
-      DictionaryColumn sorted =
-          new DictionaryColumn(
-                  dictionary.selectKeys(Vectors.createSequence(0, valueCount)).getColumn(0), ids)
-              .sortValues();
+      int[] order = RowSorter.sortRows(dictionary.selectKeys(Vectors.createSequence(0, valueCount)), List.of(new SortKey(0, false, false)));
+      int[] codesById = new int[valueCount];
+      for (int index = 0; index < valueCount; index++) {
+        codesById[order[index]] = index + 1;
+      }
       int column = columns.size();
       columns.add(
           new LookupTable.Column(
-              new VectorList(Vectors.compactText(sorted.values())),
-              packCodes(
-                  CodeArray.computeWidth(valueCount),
-                  (page, offset) -> sorted.codes()[page.ids[column][offset]] + 1)));
+              new VectorList(Vectors.compactText(dictionary.selectKeys(order).getColumn(0))),
+              packCodes(CodeArray.computeWidth(valueCount), (page, offset) -> codesById[page.ids[column][offset]])));
     }
-    return new LookupTable(minKey, maxKey, keyCount, packCodes(1, (_, _) -> 1), columns);
+return new LookupTable(minKey, maxKey, keyCount, packCodes(1, (_, _) -> 1), columns);
   }
 
   private interface CodeSource {
