@@ -1,10 +1,8 @@
 package dev.skipline.engine.operator;
 
-import dev.skipline.engine.sort.RowSorter;
-import dev.skipline.engine.plan.SortKey;
-import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.join.CodeArray;
 import dev.skipline.core.join.JoinPolicy;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
@@ -13,6 +11,8 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.group.GroupTable;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.sort.RowSorter;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -147,7 +147,10 @@ public final class LookupTableBuilder {
     for (GroupTable dictionary : dictionaries) {
       int valueCount = dictionary.getGroupCount();
       // Equal tables then have equal digests, on any broker and however their rows arrived.
-      int[] order = RowSorter.sortRows(dictionary.selectKeys(Vectors.createSequence(0, valueCount)), List.of(new SortKey(0, false, false)));
+      int[] order =
+          RowSorter.sortRows(
+              dictionary.selectKeys(Vectors.createSequence(0, valueCount)),
+              List.of(new SortKey(0, false, false)));
       int[] codesById = new int[valueCount];
       for (int index = 0; index < valueCount; index++) {
         codesById[order[index]] = index + 1;
@@ -156,9 +159,11 @@ public final class LookupTableBuilder {
       columns.add(
           new LookupTable.Column(
               new VectorList(Vectors.compactText(dictionary.selectKeys(order).getColumn(0))),
-              packCodes(CodeArray.computeWidth(valueCount), (page, offset) -> codesById[page.ids[column][offset]])));
+              packCodes(
+                  CodeArray.computeWidth(valueCount),
+                  (page, offset) -> codesById[page.ids[column][offset]])));
     }
-return new LookupTable(minKey, maxKey, keyCount, packCodes(1, (_, _) -> 1), columns);
+    return new LookupTable(minKey, maxKey, keyCount, packCodes(1, (_, _) -> 1), columns);
   }
 
   private interface CodeSource {

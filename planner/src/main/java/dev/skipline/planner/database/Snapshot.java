@@ -1,12 +1,12 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.planner.fragment.FragmentedPlan;
-import dev.skipline.core.join.LookupTable;
 import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;

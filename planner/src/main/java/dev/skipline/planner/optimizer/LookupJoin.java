@@ -1,6 +1,5 @@
 package dev.skipline.planner.optimizer;
 
-import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -9,22 +8,17 @@ import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.join.CodeArray;
 import dev.skipline.core.join.KeyLookup;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.type.DataType;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.ObjectVector;
-import dev.skipline.core.vector.Vector;
-import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** Rewrites a join as lookups in a {@link LookupTable}. */
 record LookupJoin(LookupTable table) {
-/** Whether {@link #rewriteJoin} takes {@code join}. */
+  /** Whether {@link #rewriteJoin} takes {@code join}. */
   static boolean supportsJoin(Plan.Join join) {
     JoinConditions conditions = JoinConditions.of(join);
     return !join.kind().readsBuildMatches()
@@ -92,7 +86,8 @@ record LookupJoin(LookupTable table) {
   private Expression createLookup(Expression probeKey, LookupTable.Column column, DataType type) {
     int width = CodeArray.computeWidth(column.values().size());
     return JoinKeys.createSubscript(
-        column.values(), new KeyLookup.Direct(probeKey, column.codes(), table.minKey(), width), type);
+        column.values(),
+        new KeyLookup.Direct(probeKey, column.codes(), table.minKey(), width),
+        type);
   }
-
-  }
+}

@@ -1,6 +1,5 @@
 package dev.skipline.planner.optimizer;
 
-import dev.skipline.core.join.LookupTable;
 import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
 
 import dev.skipline.core.expression.Expression;
@@ -8,6 +7,7 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.join.CodeArray;
 import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.join.KeySet;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.planner.database.ColumnStatistics;
 import dev.skipline.planner.plan.PlanContext;

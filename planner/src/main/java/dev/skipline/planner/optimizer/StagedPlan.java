@@ -1,9 +1,9 @@
 package dev.skipline.planner.optimizer;
 
-import dev.skipline.core.join.LookupTable;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.planner.plan.PlanContext;
@@ -96,7 +96,8 @@ public final class StagedPlan {
         replaceJoin(
             plan,
             stage.join,
-            new LookupJoin(table).rewriteJoin(stage.join, stage.plan.outputs(), context.getFactory()));
+            new LookupJoin(table)
+                .rewriteJoin(stage.join, stage.plan.outputs(), context.getFactory()));
     reorderJoins();
   }
 

@@ -1,19 +1,19 @@
 package dev.skipline.planner.optimizer;
 
-import dev.skipline.core.expression.Expressions;
-import dev.skipline.engine.operator.LookupTableBuilder;
-import dev.skipline.core.join.LookupTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.operator.LookupTableBuilder;
 import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
 import java.time.ZoneOffset;
@@ -63,12 +63,20 @@ class LookupTableTest {
   }
 
   private static Plan rewriteJoin(LookupTable table, JoinKind kind) {
-    var join = new Plan.Join(kind, new Plan.Scan("fact", 0, List.of(PROBE_KEY)), new Plan.Scan("dimension", 1, List.of(VALUE, KEY)), List.of(FACTORY.createCall("=", PROBE_KEY, KEY)));
+    var join =
+        new Plan.Join(
+            kind,
+            new Plan.Scan("fact", 0, List.of(PROBE_KEY)),
+            new Plan.Scan("dimension", 1, List.of(VALUE, KEY)),
+            List.of(FACTORY.createCall("=", PROBE_KEY, KEY)));
     return new LookupJoin(table).rewriteJoin(join, List.of(VALUE, KEY), FACTORY);
   }
 
   private static Vector evaluateFilter(Plan selection, Vector keys) {
-    return ExpressionEvaluator.evaluate(Expressions.combineConjuncts(((Plan.Selection) selection).conjuncts()), _ -> keys, keys.size());
+    return ExpressionEvaluator.evaluate(
+        Expressions.combineConjuncts(((Plan.Selection) selection).conjuncts()),
+        _ -> keys,
+        keys.size());
   }
 
   @ParameterizedTest
@@ -85,7 +93,7 @@ class LookupTableTest {
     assertThat(memory.getReservedBytes()).isEqualTo(table.estimateBytes());
     assertThat(LookupTable.fromRow(buildTable(createKeys(firstKey, step), valueCount, 2).toRow()))
         .isEqualTo(table);
-    
+
     var project = (Plan.Project) rewriteJoin(table, JoinKind.LEFT);
     long lastKey = firstKey + (ROW_COUNT - 1L) * step;
     long[] probes =
