@@ -12,6 +12,7 @@ import dev.skipline.broker.table.SynopsisStatistics;
 import dev.skipline.broker.table.TableReader;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
@@ -102,6 +103,15 @@ record BrokerSnapshot(
   public @Nullable Batch readJoinInput(
       TableQuery query, QueryContext context, Supplier<@Nullable Batch> reader) {
     return new JoinInputs(cache).readThrough(query, context, reader);
+  }
+
+  @Override
+  public @Nullable LookupTable readLookupTable(
+      TableQuery query,
+      int keyIndex,
+      QueryContext context,
+      Supplier<@Nullable LookupTable> builder) {
+    return new JoinInputs(cache).readLookupTable(query, keyIndex, context, builder);
   }
 
   @Override
