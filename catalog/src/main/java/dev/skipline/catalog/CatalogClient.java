@@ -371,7 +371,10 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     CatalogState current = state;
     NodeReport report = dueReport.get();
     LeaderUpdate update =
-        connection.readConfirmed(createReadRequest(report), deadlineNanos).update();
+        connection.readChanges(createReadRequest(report), current.featureLevel(), deadlineNanos);
+    if (update == null) {
+      return;
+    }
     // Until a read succeeds, the report tells the followers which broker is calling.
     dueReport.compareAndSet(report, null);
     List<CatalogEntry> entries = update.entries();

@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.CatalogProtocol.LeaderUpdate;
 import dev.skipline.catalog.CatalogProtocol.ReadRequest;
 import dev.skipline.catalog.CatalogProtocol.ReadResponse;
+import dev.skipline.catalog.raft.LogId;
+import dev.skipline.catalog.raft.StateIdentity;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CommandResult;
 import dev.skipline.core.error.SqlException;
@@ -44,8 +46,17 @@ public final class CatalogConnection {
   /** The members that confirmed the last read. The next read asks only these at first. */
   private record Quorum(NodeAddress leader, Set<NodeAddress> members) {}
 
+  /** The log and voters of the last confirmed read of entries, and when that read began. */
+  private record LeaderAnswer(LogId logId, List<List<NodeAddress>> voterSets, long startNanos) {}
+
+  private sealed interface Event {}
+
+  /** A {@link LeaderlessRead} has succeeded. */
+  private record StateIsCurrent() implements Event {}
+
   private record Reply(
-      NodeAddress address, @Nullable ReadResponse response, @Nullable Throwable failure) {}
+      NodeAddress address, @Nullable ReadResponse response, @Nullable Throwable failure)
+      implements Event {}
 
   /** How many retry intervals a call may take before the leader is looked up again. */
   private static final int LEADER_CHECK_INTERVALS = 8;
@@ -54,6 +65,7 @@ public final class CatalogConnection {
   private final Duration retryInterval;
   private final Set<NodeAddress> knownMembers = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Quorum lastQuorum;
+  private volatile @Nullable LeaderAnswer lastAnswer;
   private volatile List<NodeAddress> lastMembers;
 
   /** While no leader answers, every member is asked once per {@code retryInterval}. */
@@ -85,7 +97,7 @@ public final class CatalogConnection {
   }
 
   public ConfirmedRead findLeader(Duration timeout) {
-    return readConfirmed(ReadRequest.LEADER_ONLY, System.nanoTime() + timeout.toNanos());
+    return readConfirmed(ReadRequest.LEADER_ONLY, System.nanoTime() + timeout.toNanos(), () -> {});
   }
 
   /**
@@ -152,13 +164,25 @@ public final class CatalogConnection {
     }
   }
 
-  ConfirmedRead readConfirmed(ReadRequest request, long deadlineNanos) {
-    return readConfirmed(request, deadlineNanos, () -> {});
+  /**
+   * Reads the changes after the caller's state. Returns null if the leader is slow to answer, and a
+   * majority confirms that there are none.
+   */
+  @Nullable LeaderUpdate readChanges(ReadRequest request, int featureLevel, long deadlineNanos) {
+    ConfirmedRead read =
+        runRead(
+            new QuorumRead(request, featureLevel >= LeaderlessRead.FEATURE_LEVEL, deadlineNanos),
+            () -> {});
+    return read == null ? null : read.update();
   }
 
   private ConfirmedRead readConfirmed(
       ReadRequest request, long deadlineNanos, Runnable checkCancellation) {
-    QuorumRead read = new QuorumRead(request, deadlineNanos);
+    return requireNonNull(
+        runRead(new QuorumRead(request, false, deadlineNanos), checkCancellation));
+  }
+
+  private static @Nullable ConfirmedRead runRead(QuorumRead read, Runnable checkCancellation) {
     try {
       return read.awaitConfirmation(checkCancellation);
     } catch (InterruptedException interruption) {
@@ -166,7 +190,7 @@ public final class CatalogConnection {
       throw new SqlException(
           SqlState.CLUSTER_UNAVAILABLE, "the catalog read was interrupted", interruption);
     } finally {
-      read.pendingCalls.values().forEach(call -> call.cancel(false));
+      read.cancelCalls();
     }
   }
 
@@ -176,26 +200,35 @@ public final class CatalogConnection {
   private final class QuorumRead {
     private final ReadRequest request;
     private final long deadlineNanos;
-    private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    private final boolean allowsLeaderlessRead;
+    private final long startNanos = System.nanoTime();
+    private final BlockingQueue<Event> replies = new LinkedBlockingQueue<>();
     private final Map<NodeAddress, CompletableFuture<ReadResponse>> pendingCalls = new HashMap<>();
     private final Map<NodeAddress, ReadResponse> responses = new HashMap<>();
     private final Map<NodeAddress, String> problems = new LinkedHashMap<>();
+    private @Nullable LeaderlessRead leaderlessRead;
 
-    QuorumRead(ReadRequest request, long deadlineNanos) {
+    QuorumRead(ReadRequest request, boolean allowsLeaderlessRead, long deadlineNanos) {
+      this.allowsLeaderlessRead = allowsLeaderlessRead;
       this.request = request;
       this.deadlineNanos = deadlineNanos;
     }
 
-    ConfirmedRead awaitConfirmation(Runnable checkCancellation) throws InterruptedException {
+    /** Returns null after a {@link LeaderlessRead}. */
+    @Nullable ConfirmedRead awaitConfirmation(Runnable checkCancellation)
+        throws InterruptedException {
       Quorum quorum = lastQuorum;
       Set<NodeAddress> targets = quorum != null ? quorum.members() : knownMembers;
       do {
         checkCancellation.run();
         targets.forEach(address -> pendingCalls.computeIfAbsent(address, this::sendRequest));
         long retryNanos = System.nanoTime() + retryInterval.toNanos();
-        Reply reply;
-        while ((reply = replies.poll(retryNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
+        Event event;
+        while ((event = replies.poll(retryNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
             != null) {
+          if (!(event instanceof Reply reply)) {
+            return null;
+          }
           recordReply(reply);
           ConfirmedRead confirmed = findConfirmedRead();
           if (confirmed != null) {
@@ -203,6 +236,7 @@ public final class CatalogConnection {
           }
         }
         targets = knownMembers;
+        continueLeaderlessRead();
       } while (System.nanoTime() - deadlineNanos < 0);
       pendingCalls
           .keySet()
@@ -211,6 +245,34 @@ public final class CatalogConnection {
           SqlState.CLUSTER_UNAVAILABLE,
           "no catalog leader with a quorum is reachable: %s",
           String.join("; ", problems.values()));
+    }
+
+    private void continueLeaderlessRead() {
+      LeaderAnswer answer = lastAnswer;
+      if (!allowsLeaderlessRead
+          || answer == null
+          || answer.voterSets().size() > 1
+          || System.nanoTime() - answer.startNanos()
+              > LeaderlessRead.MAX_LEADER_SILENCE.toNanos()) {
+        return;
+      }
+      if (leaderlessRead == null) {
+        StateIdentity identity =
+            new StateIdentity(
+                answer.logId(),
+                answer.voterSets().getFirst(),
+                request.knownPosition(),
+                request.knownRequestId());
+        leaderlessRead = new LeaderlessRead(rpc, identity, () -> replies.add(new StateIsCurrent()));
+      }
+      leaderlessRead.askVoters();
+    }
+
+    void cancelCalls() {
+      pendingCalls.values().forEach(call -> call.cancel(false));
+      if (leaderlessRead != null) {
+        leaderlessRead.close();
+      }
     }
 
     private CompletableFuture<ReadResponse> sendRequest(NodeAddress address) {
@@ -246,6 +308,10 @@ public final class CatalogConnection {
         if (update.voterSets().stream()
             .allMatch(voters -> hasMajority(voters, candidate.getValue()))) {
           lastQuorum = new Quorum(candidate.getKey(), selectQuorum(candidate.getKey(), update));
+          if (request.lease() != null) {
+            lastAnswer =
+                new LeaderAnswer(candidate.getValue().logId(), update.voterSets(), startNanos);
+          }
           return new ConfirmedRead(candidate.getKey(), update);
         }
       }

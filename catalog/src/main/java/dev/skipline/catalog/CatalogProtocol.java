@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import dev.skipline.catalog.raft.LogId;
+import dev.skipline.catalog.raft.StateIdentity;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
@@ -69,6 +70,9 @@ public final class CatalogProtocol {
       Lineage lineage,
       long position,
       @Nullable List<CatalogEntry> entries) {}
+
+  /** Whether the log of {@code member} is verified, and ends with a {@link StateIdentity}. */
+  public record StateConfirmation(NodeAddress member, boolean isCurrent) {}
 
   /** A request to commit {@code command}; retries repeat {@code requestId}. */
   public record SubmitRequest(String requestId, CatalogCommand command) {}
@@ -152,6 +156,8 @@ public final class CatalogProtocol {
 
   public static final RpcMethod<ReadRequest, ReadResponse> READ =
       new RpcMethod<>("catalog.read", ReadRequest.class, ReadResponse.class);
+  public static final RpcMethod<StateIdentity, StateConfirmation> CONFIRM_STATE =
+      new RpcMethod<>("catalog.confirmState", StateIdentity.class, StateConfirmation.class);
   public static final RpcMethod<Empty, CatalogSnapshot> GET_SNAPSHOT =
       new RpcMethod<>("catalog.getSnapshot", Empty.class, CatalogSnapshot.class).asBulk();
   public static final RpcMethod<SubmitRequest, CommandResult> SUBMIT =

@@ -7,9 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The progress of one of a {@link Dispatcher}'s tasks. */
 final class DispatchedTask<T> {
-  final T value;
   final IntArrayList failedNodeIds = new IntArrayList();
   final IntArrayList activeNodeIds = new IntArrayList(1);
+
+  /** Shrinks when chunks are stolen. */
+  T value;
+
   StoredFile file;
   @Nullable SqlException failure;
   boolean isRelocated;

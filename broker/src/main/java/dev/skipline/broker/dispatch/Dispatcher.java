@@ -19,6 +19,7 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.worker.read.ReadProtocol;
 import dev.skipline.worker.read.ReadProtocol.Reply;
+import dev.skipline.worker.read.StealProtocol.ChunkRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,15 +35,17 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one query's tasks on replicas, with one request per node, retries and hedges. A reply merges
- * the results of its tasks, so it is accepted only if none of them is done yet. Every task is thus
- * in exactly one accepted reply, or the query fails. Only the query's thread uses a dispatcher.
+ * Runs one query's tasks on replicas, with one request per node, retries, hedges and work stealing.
+ * A reply merges the results of its tasks, so it is accepted only if none of them is done yet.
+ * Every task is thus in exactly one accepted reply, or the query fails. Only the query's thread
+ * uses a dispatcher.
  */
 public final class Dispatcher<T> implements AutoCloseable {
   /** Bounds nothing in practice: statement timeouts and pings end requests sooner. */
@@ -81,16 +84,22 @@ public final class Dispatcher<T> implements AutoCloseable {
       return 64 << 20;
     }
 
+    /** Returns null if running requests cannot be divided. */
+    default @Nullable DivisibleTasks<T> findDivision() {
+      return null;
+    }
+
     TaskRequest<Reply> createRequest(List<T> tasks);
   }
 
-  /** An accepted reply, with its tasks in request order. */
+  /** An accepted reply, with its tasks in request order and without their stolen chunks. */
   public record Accepted<T>(RoutedNode node, List<T> tasks, ReadProtocol.Body body) {}
 
   private final Router router;
   private final Protocol<T> protocol;
   private final QueryContext context;
   private final Hedger<T> hedger;
+  private final @Nullable WorkStealer<T> stealer;
   private final StageClient client;
 
   private final Set<Attempt<T>> running = new LinkedHashSet<>();
@@ -111,6 +120,11 @@ public final class Dispatcher<T> implements AutoCloseable {
     this.maxRequestCount = maxRequestCount;
     this.context = context;
     hedger = new Hedger<>(router, protocol.getNanosPerRow());
+    DivisibleTasks<T> division = protocol.findDivision();
+    stealer =
+        division == null
+            ? null
+            : new WorkStealer<>(router, protocol, division, avoidedNodeIds::contains);
     client = new StageClient(router.getClient(), context);
   }
 
@@ -148,9 +162,12 @@ public final class Dispatcher<T> implements AutoCloseable {
       checkState(!running.isEmpty(), "%s tasks have no request", remainingTaskCount);
       Attempt<T> attempt = pollReply();
       Accepted<T> accepted =
-          attempt != null && running.contains(attempt) ? handleReply(attempt) : null;
+          attempt != null && running.contains(attempt) ? handleEvent(attempt) : null;
       if (accepted != null) {
         return accepted;
+      }
+      if (stealer != null) {
+        stealer.offerSteals(running, usage.cpuNanos(), replied::add);
       }
       hedger.hedgeAttempts(running, tasks -> resendTasks(tasks, Counter.HEDGES));
     }
@@ -183,15 +200,13 @@ public final class Dispatcher<T> implements AutoCloseable {
         node = chooseReplica(chooser, task);
       }
       if (node != null) {
-        task.activeNodeIds.add(node.getId());
         Attempt<T> attempt = latestAttempts.get(node);
         if (attempt == null) {
           attempt = new Attempt<>(node);
           attempts.add(attempt);
           latestAttempts.put(node, attempt);
         }
-        attempt.tasks.add(task);
-        attempt.rowCount += protocol.getRowCount(task.value);
+        attempt.addTask(task, protocol.getRowCount(task.value));
       } else if (task.activeNodeIds.isEmpty()) {
         throw createUnavailableError(task);
       }
@@ -241,7 +256,7 @@ public final class Dispatcher<T> implements AutoCloseable {
     long startNanos = System.nanoTime();
     attempt.startNanos = startNanos;
 
-    TaskRequest<Reply> request = protocol.createRequest(attempt.getValues());
+    TaskRequest<Reply> request = createRequest(attempt);
     if (request.ownBytes() >= MIN_CHARGED_REQUEST_BYTES) {
       context.getMemory().reserveBytes(request.ownBytes());
       attempt.requestBytes = request.ownBytes();
@@ -252,7 +267,12 @@ public final class Dispatcher<T> implements AutoCloseable {
     node.beginRequest();
     attempt.reply = reply;
     attempt.meter = call.meter();
-    var _ = call.recordedReply().whenComplete((_, _) -> replied.add(attempt));
+    var _ =
+        call.recordedReply()
+            .whenComplete((_, _) -> {
+              attempt.replyNanos = System.nanoTime();
+              signalReply(attempt);
+            });
     var _ =
         reply.whenComplete((result, _) -> {
           node.endRequest();
@@ -267,6 +287,20 @@ public final class Dispatcher<T> implements AutoCloseable {
                         result.usage().diskWaitNanos(), RoutingPolicy.MAX_NORMAL_DISK_WAIT_NANOS));
           }
         });
+  }
+
+  private TaskRequest<Reply> createRequest(Attempt<T> attempt) {
+    DivisibleTasks<T> division = protocol.findDivision();
+    if (division == null || attempt.rowCount < RoutingPolicy.MIN_DIVISIBLE_ROWS) {
+      return protocol.createRequest(attempt.getValues());
+    }
+    attempt.scanId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    return division.createRequest(attempt.getValues(), attempt.scanId);
+  }
+
+  private void signalReply(Attempt<T> attempt) {
+    attempt.hasNewReply = true;
+    replied.add(attempt);
   }
 
   private void startFetches() {
@@ -316,22 +350,67 @@ public final class Dispatcher<T> implements AutoCloseable {
                 held.resultId(),
                 REQUEST_TIMEOUT);
     attempt.reply = reply;
-    var _ = reply.whenComplete((_, _) -> replied.add(attempt));
+    var _ = reply.whenComplete((_, _) -> signalReply(attempt));
     var _ = reply.whenComplete((_, _) -> context.getMemory().releaseBytes(byteCount));
   }
 
+  /** Handles the answer to an offer, the reply to the request or its fetch, or both. */
+  private @Nullable Accepted<T> handleEvent(Attempt<T> attempt) {
+    if (stealer != null && !tryMoveChunks(attempt, stealer.takeStealReply(attempt))) {
+      return null;
+    }
+    if (!attempt.hasNewReply) {
+      return null;
+    }
+    attempt.hasNewReply = false;
+    return handleReply(attempt);
+  }
+
+  /**
+   * Sends the chunks that {@code victim} has released to their thieves. If it was hedged meanwhile,
+   * its reply no longer matches the hedges' tasks: this ends it instead, and returns false.
+   */
+  private boolean tryMoveChunks(Attempt<T> victim, @Nullable List<ChunkRange> releasedRanges) {
+    if (releasedRanges == null || releasedRanges.isEmpty()) {
+      return true;
+    }
+    List<ChunkRange> ranges =
+        releasedRanges.stream().filter(victim.thievesByRange::containsKey).toList();
+    if (ranges.isEmpty()) {
+      return true;
+    }
+    if (!victim.hasExclusiveTasks()) {
+      retryAttempt(victim, _ -> false, null);
+      return false;
+    }
+    remainingTaskCount -= victim.tasks.size();
+    for (Attempt<T> thief : requireNonNull(stealer).moveChunks(victim, ranges)) {
+      remainingTaskCount += thief.tasks.size();
+      context.getStatistics().addCount(Counter.STEALS, 1);
+      sendAttempt(thief);
+    }
+    remainingTaskCount += victim.tasks.size();
+    ranges.forEach(victim.thievesByRange::remove);
+    return true;
+  }
+
   private @Nullable Accepted<T> handleReply(Attempt<T> attempt) {
-    ReadProtocol.Body body;
+    Reply reply;
     try {
-      Reply reply = requireNonNull(attempt.reply).join();
-      usage = usage.plus(reply.usage());
-      body = reply.body();
+      reply = requireNonNull(attempt.reply).join();
     } catch (CompletionException failure) {
       SqlException error = SqlException.from(failure);
       attempt.node.recordFailure(error);
       retryAttempt(attempt, _ -> true, error);
       return null;
     }
+    usage = usage.plus(reply.usage());
+    if (!tryMoveChunks(attempt, reply.releasedRanges())) {
+      return null;
+    }
+    // The reply lists all chunks that it omits, so a late answer to an offer is void.
+    attempt.thievesByRange.clear();
+    ReadProtocol.Body body = reply.body();
     switch (body) {
       case ReadProtocol.RetainedResult held
           when !protocol.acceptsReference(attempt.getValues(), held) -> {
@@ -360,6 +439,9 @@ public final class Dispatcher<T> implements AutoCloseable {
     attempt.isAccepted = true;
     endAttempt(attempt);
     hedger.recordAcceptance(attempt);
+    if (stealer != null) {
+      stealer.recordAcceptance(attempt);
+    }
     boolean duplicated = false;
     for (DispatchedTask<T> task : attempt.tasks) {
       checkState(!task.isDone, "a task of file %s has two accepted replies", task.file.id());
@@ -384,12 +466,10 @@ public final class Dispatcher<T> implements AutoCloseable {
   private void repeatAttempt(Attempt<T> attempt) {
     endAttempt(attempt);
     Attempt<T> repeated = new Attempt<>(attempt.node);
-    repeated.tasks.addAll(attempt.tasks);
-    repeated.rowCount = attempt.rowCount;
+    attempt.tasks.forEach(task -> repeated.addTask(task, protocol.getRowCount(task.value)));
     repeated.isHedge = attempt.isHedge;
     repeated.isHedged = attempt.isHedged;
     repeated.hedgeNanos = attempt.hedgeNanos;
-    repeated.tasks.forEach(task -> task.activeNodeIds.add(attempt.node.getId()));
     sendAttempt(repeated);
   }
 

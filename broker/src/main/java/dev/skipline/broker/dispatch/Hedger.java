@@ -125,7 +125,9 @@ final class Hedger<T> {
     double allowedNanosPerRow = Math.max(RoutingPolicy.EXPECTED_NANOS_PER_ROW, 2 * nanosPerRow);
     return node.isSilent()
         || (hasFewRunning
-            && overdueNanos > allowedNanosPerRow * extraRowCount / node.getCoreCount()
+            // Stealing shortens a request that makes progress, without repeating work.
+            && overdueNanos - attempt.progressNanos
+                > allowedNanosPerRow * extraRowCount / node.getCoreCount()
             && node.getLoad().diskUtilization() <= RoutingPolicy.MAX_HEDGED_DISK_UTILIZATION);
   }
 

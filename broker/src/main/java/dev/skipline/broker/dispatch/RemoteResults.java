@@ -130,7 +130,7 @@ public final class RemoteResults implements AutoCloseable {
     for (RemoteResult result : discarded) {
       results.remove(result.held().resultId());
       router.discardResult(result.node().getAddress(), result.held().resultId());
-      tasks.addAll(result.tasks());
+      result.tasks().stream().filter(task -> task.chunks().length > 0).forEach(tasks::add);
     }
     tasks.sort(Comparator.comparingInt(ScanTask::resultGroup));
     return tasks;

@@ -26,12 +26,11 @@ public final class ReplicaChooser {
   private static final double LARGE_NEW_NODE_FACTOR = 1.2;
 
   /**
-   * While a replica's disk is this busy, the data does not fit in memory, and a read away from home
-   * costs a miss now and evicts other data. The home replica is then preferred by this factor more.
+   * While data does not fit in memory, a read away from home costs a miss now and evicts other
+   * data. The home replica is then preferred by this factor more.
    */
-  private static final double COLD_DISK_UTILIZATION = 0.05;
-
   private static final double COLD_AWAY_FROM_HOME_FACTOR = 50;
+
   private static final double AVOIDED_NODE_FACTOR = 1e4;
 
   /** Keeps a cost finite. */
@@ -198,7 +197,9 @@ public final class ReplicaChooser {
       Candidate candidate = findCandidate(nodeId);
       utilization = Math.max(utilization, candidate == null ? 0 : candidate.diskUtilization);
     }
-    return 1 + (COLD_AWAY_FROM_HOME_FACTOR - 1) * Math.min(1, utilization / COLD_DISK_UTILIZATION);
+    return 1
+        + (COLD_AWAY_FROM_HOME_FACTOR - 1)
+            * Math.min(1, utilization / RoutingPolicy.COLD_DISK_UTILIZATION);
   }
 
   private @Nullable Candidate findCandidate(Integer nodeId) {

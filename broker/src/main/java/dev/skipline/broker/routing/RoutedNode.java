@@ -74,6 +74,11 @@ public final class RoutedNode {
     return load.diskUtilization() * getFreshness(nowNanos);
   }
 
+  /** Returns whether the node's data does not fit in its memory. */
+  public boolean readsFromDisk() {
+    return getDiskUtilization(System.nanoTime()) >= RoutingPolicy.COLD_DISK_UTILIZATION;
+  }
+
   long getLoadAgeNanos(long nowNanos) {
     return nowNanos - loadNanos;
   }

@@ -48,6 +48,7 @@ public final class Router {
       Caffeine.newBuilder().maximumSize(1000).expireAfterWrite(Duration.ofMinutes(10)).build();
 
   private volatile CatalogState state = CatalogState.EMPTY;
+  private volatile int featureLevel;
   private volatile Map<Integer, RoutedNode> nodes = Map.of();
   private volatile Map<Integer, String> zonesByNodeId = Map.of();
   private final LoadMonitor loadMonitor = new LoadMonitor(() -> nodes.values());
@@ -66,7 +67,11 @@ public final class Router {
   }
 
   public int getFeatureLevel() {
-    return state.featureLevel();
+    return featureLevel;
+  }
+
+  public void setFeatureLevel(int level) {
+    featureLevel = level;
   }
 
   /** Follows the catalog; one thread calls it, in position order. */
@@ -75,6 +80,7 @@ public final class Router {
       updateNodes(newState.nodes().values());
     }
     state = newState;
+    setFeatureLevel(newState.featureLevel());
   }
 
   public void updateNodes(Collection<StorageNodeInfo> members) {

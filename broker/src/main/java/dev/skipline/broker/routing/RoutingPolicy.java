@@ -46,6 +46,34 @@ public final class RoutingPolicy {
   /** A request that waits for a busy disk is not hedged, which would fill a second cache. */
   public static final double MAX_HEDGED_DISK_UTILIZATION = 0.5;
 
+  /** Chunks are stolen only from a request of this size and age. */
+  public static final long MIN_DIVISIBLE_ROWS = 200_000;
+
+  public static final long MIN_STEAL_AGE_NANOS = MILLISECONDS.toNanos(30);
+  public static final long STEAL_CHECK_NANOS = MILLISECONDS.toNanos(5);
+
+  /** A steal must save this long, and a request's age over the divisor. Offers are as far apart. */
+  public static final long MIN_STEAL_GAIN_NANOS = MILLISECONDS.toNanos(15);
+
+  public static final long STEAL_GAIN_DIVISOR = 10;
+
+  /** The CPU time of a request apart from its rows, plan and result, on both nodes. */
+  public static final long REQUEST_NANOS = MILLISECONDS.toNanos(1);
+
+  /** A scan may add this many requests by stealing, and more for this share of its CPU time. */
+  public static final int MIN_STEAL_REQUESTS = 2;
+
+  public static final double STEAL_CPU_RATIO = 0.03;
+
+  /** A node is expected to take this multiple of a scan's CPU time, until a request has ended. */
+  public static final double UNMEASURED_THIEF_FACTOR = 2;
+
+  /** While data does not fit in memory, stolen chunks miss the page cache and evict others. */
+  public static final double COLD_THIEF_FACTOR = 4;
+
+  /** A node whose disk is this busy has more data than memory. */
+  static final double COLD_DISK_UTILIZATION = 0.05;
+
   /** A generous cost of scanning one row; a request within it is not slow. */
   public static final long EXPECTED_NANOS_PER_ROW = 30;
 

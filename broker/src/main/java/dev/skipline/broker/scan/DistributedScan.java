@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.skipline.broker.admission.Permit;
 import dev.skipline.broker.admission.WorkCost;
 import dev.skipline.broker.dispatch.Dispatcher;
+import dev.skipline.broker.dispatch.DivisibleTasks;
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.RemoteResults;
 import dev.skipline.broker.read.GroupQuery;
@@ -32,6 +33,7 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.worker.read.ExchangeProtocol;
 import dev.skipline.worker.read.ReadProtocol;
+import dev.skipline.worker.read.StealProtocol;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,7 +45,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Scan tasks running on storage nodes. */
-public final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask> {
+public final class DistributedScan
+    implements ScanStream, Dispatcher.Protocol<ScanTask>, DivisibleTasks<ScanTask> {
   /** A row scan known to return more rows than this is an export. */
   private static final long EXPORT_ROWS = 1 << 20;
 
@@ -57,6 +60,9 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
 
   /** A row that a fragment partitions takes as long as so many that are only scanned. */
   private static final int FRAGMENT_COST_FACTOR = 4;
+
+  /** The CPU time to send, decode and merge or hash a byte of a partial result or a fragment. */
+  private static final long NANOS_PER_REQUEST_BYTE = 10;
 
   private final RemoteResults remoteResults;
   private final long tableId;
@@ -73,6 +79,11 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
   private ResultSizeModel.@Nullable Shape resultShape;
 
   private long resultBytes;
+
+  /** The largest partial result of a request, which another one may repeat. */
+  private long maxPartialBytes;
+
+  private final boolean isDivisible;
 
   /** Null if all results must come to the broker. */
   private @Nullable PartialPlacement placement;
@@ -130,6 +141,8 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
       certainRows += task.filter().equals(Filter.ALL) ? task.rowCount() : 0;
     }
     boolean export = isRowStream() && certainRows >= Math.min(EXPORT_ROWS, output.getRowLimit());
+    // A row stream returns pages, whose remainders are routed anew.
+    isDivisible = !isRowStream() && router.getFeatureLevel() >= StealProtocol.FEATURE_LEVEL;
     dispatcher =
         new Dispatcher<>(router, this, export ? EXPORT_REQUEST_COUNT : Integer.MAX_VALUE, context);
     dispatcher.addTasks(tasks);
@@ -252,7 +265,32 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
   }
 
   @Override
+  public @Nullable DivisibleTasks<ScanTask> findDivision() {
+    return isDivisible ? this : null;
+  }
+
+  @Override
+  public int[] getChunks(ScanTask task) {
+    return task.chunks();
+  }
+
+  @Override
+  public ScanTask selectChunks(ScanTask task, int[] chunks) {
+    return task.selectChunks(chunks, 0);
+  }
+
+  @Override
+  public long estimateRequestNanos() {
+    return NANOS_PER_REQUEST_BYTE * (fragment == null ? maxPartialBytes : getFragmentBytes());
+  }
+
+  @Override
   public TaskRequest<ReadProtocol.Reply> createRequest(List<ScanTask> tasks) {
+    return createRequest(tasks, 0);
+  }
+
+  @Override
+  public TaskRequest<ReadProtocol.Reply> createRequest(List<ScanTask> tasks, long scanId) {
     List<List<SegmentScan>> groups = new ArrayList<>();
     int previousGroup = -1;
     for (ScanTask task : tasks) {
@@ -283,7 +321,8 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
                 placement != null
                     && output instanceof ScanOutput.Groups grouping
                     && !grouping.keys().isEmpty(),
-                router.getFeatureLevel() >= PackedRows.COMPACT_TEXT_FEATURE_LEVEL),
+                router.getFeatureLevel() >= PackedRows.COMPACT_TEXT_FEATURE_LEVEL,
+                scanId),
             filters.getPrefix());
     return new TaskRequest<>(
         request.method(),
@@ -337,6 +376,7 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
       if (accepted.body() instanceof ReadProtocol.RetainedResult held) {
         addStatistics(held.statistics());
         resultBytes += held.sumBytes();
+        Arrays.stream(held.partialBytes()).forEach(this::recordPartialBytes);
         RemoteResult result = new RemoteResult(accepted.node(), held, accepted.tasks());
         result.recordOutput(context.getStatistics());
         remoteResults.addResult(result);
@@ -496,13 +536,19 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
     for (int i = 0; i < groups.length; i++) {
       int group = groups[i];
       List<Batch> batches = result.partials().get(i);
-      resultBytes += resultShape == null ? 0 : Batch.sumBytes(batches);
+      long byteCount = Batch.sumBytes(batches);
+      resultBytes += resultShape == null ? 0 : byteCount;
+      recordPartialBytes(byteCount);
       for (int j = 0; j < batches.size(); j++) {
         partials.add(
             new Partial(
                 group, batches.get(j), j == batches.size() - 1 && remainingChunks[group] == 0));
       }
     }
+  }
+
+  private void recordPartialBytes(long byteCount) {
+    maxPartialBytes = Math.max(maxPartialBytes, byteCount);
   }
 
   /** Charges the page being read, and replies of a similar size that may queue behind it. */

@@ -65,7 +65,7 @@ final class QueryHistory {
         storage_cpu_ms float8, queued_ms float8, exchange_tasks bigint, exchange_bytes bigint,
         query_id bigint, client_addr text, workload_group text, catalog_read_ms float8,
         planning_ms float8, broker_queue_ms float8, storage_queue_ms float8, slowest_node text,
-        slowest_node_ms float8, stages text, broker text, broker_cpu_ms float8
+        slowest_node_ms float8, stages text, broker text, broker_cpu_ms float8, steals bigint
         """,
         caller ->
             Stream.concat(
@@ -128,6 +128,7 @@ final class QueryHistory {
         record.isSlow()
             ? JsonMapper.shared().writeValueAsString(statistics.listStageFigures())
             : null,
-        QueryStatistics.toMillis(statistics.getCount(Counter.BROKER_CPU_NANOS)));
+        QueryStatistics.toMillis(statistics.getCount(Counter.BROKER_CPU_NANOS)),
+        statistics.getCount(Counter.STEALS));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
@@ -195,6 +196,26 @@ public final class RaftMember implements AutoCloseable {
   boolean isCaughtUp() {
     RecoveryFloor floor = transport.findFloor();
     return floor != null && isAlive() && getLastEntry().compareTo(floor.lastEntry()) >= 0;
+  }
+
+  /**
+   * Returns whether this member has acknowledged no entry after the state of {@code identity}. A
+   * log that may have lost entries proves nothing. It may wait for the log's lock.
+   */
+  public boolean endsWithState(StateIdentity identity) {
+    // In this order, the state includes every entry that the log had when the call began.
+    if (!isCaughtUp()
+        || transport.getMarkedPosition().get() == LeaderLog.UNVERIFIED
+        || getLastEntry().getIndex() > stateMachine.getLastAppliedTermIndex().getIndex()) {
+      return false;
+    }
+    CatalogState state = getAppliedLog().state();
+    List<List<NodeAddress>> voterSets = getVoterSets();
+    return logId.equals(identity.logId())
+        && voterSets.size() == 1
+        && Set.copyOf(voterSets.getFirst()).equals(Set.copyOf(identity.voters()))
+        && state.position() == identity.position()
+        && state.getRequestId(state.position()).equals(identity.requestId());
   }
 
   public AppliedLog getAppliedLog() {

@@ -12,17 +12,19 @@ import dev.skipline.core.task.WorkloadGroup;
  * @param memory charged for working memory and for the result; the caller closes it
  * @param account charged for CPU and disk time
  * @param compactsText whether packed groups may hold text in the forms of protocol 5
+ * @param claims is asked before each chunk is read
  */
 public record ScanOptions(
     boolean pruning,
     long maxResultBytes,
     MemoryBudget memory,
     ResourceAccount account,
-    boolean compactsText) {
+    boolean compactsText,
+    ChunkClaims claims) {
   /** Creates the options of a scan whose result any release can read. */
   public ScanOptions(
       boolean pruning, long maxResultBytes, MemoryBudget memory, ResourceAccount account) {
-    this(pruning, maxResultBytes, memory, account, false);
+    this(pruning, maxResultBytes, memory, account, false, ChunkClaims.ALL);
   }
 
   /** Creates the options of a scan that belongs to no user. */

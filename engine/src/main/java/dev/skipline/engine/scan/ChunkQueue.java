@@ -2,6 +2,7 @@ package dev.skipline.engine.scan;
 
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.plan.ChunkClaims;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -19,6 +20,7 @@ final class ChunkQueue {
   private final AtomicLong resultBytes = new AtomicLong();
   private final List<ScanResult.Remainder> remainders = new ArrayList<>();
   private final long maxResultBytes;
+  private final ChunkClaims claims;
 
   /** Whether the scan can stop at the byte limit, and so must take chunks in request order. */
   private final boolean isPaged;
@@ -30,6 +32,7 @@ final class ChunkQueue {
 
   ChunkQueue(List<List<SegmentScan>> resultGroups, ScanOutput output, ScanOptions options) {
     maxResultBytes = options.maxResultBytes();
+    claims = options.claims();
     isPaged = output.isPaged();
     // Chunks ascend by time and cluster key, so a descending top-N finds its bound at the end.
     boolean reversesChunks = output.isDescending();
@@ -75,8 +78,12 @@ final class ChunkQueue {
         discardRemaining();
       } else {
         countTaken(1);
-        group.addWorkers(group.equals(current) ? 0 : 1);
-        return isPaged ? group.takeFirstChunk() : group.takeChunkAfter(previous);
+        ResultGroup.Assignment next =
+            isPaged ? group.takeFirstChunk() : group.takeChunkAfter(previous);
+        if (claims.tryClaimChunk(next.scan().segment(), next.chunk())) {
+          group.addWorkers(group.equals(current) ? 0 : 1);
+          return next;
+        }
       }
     }
     return null;

@@ -46,7 +46,7 @@ public record ScanTask(
         segmentIndex,
         selected,
         filter,
-        rowCount * selected.length / chunks.length,
+        rowCount * selected.length / Math.max(1, chunks.length),
         resultGroup,
         startRow);
   }

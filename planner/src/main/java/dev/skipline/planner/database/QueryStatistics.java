@@ -37,6 +37,7 @@ public final class QueryStatistics {
     SCANS,
     RETRIES,
     HEDGES,
+    STEALS,
     COMBINED_PARTIALS,
     MERGE_PARTITIONS,
     EXCHANGE_TASKS,

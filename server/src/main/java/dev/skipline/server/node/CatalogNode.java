@@ -81,6 +81,11 @@ public final class CatalogNode implements AutoCloseable {
         announcement -> CompletableFuture.completedFuture(handleAnnouncement(announcement)));
     server.register(
         CatalogProtocol.READ, request -> CompletableFuture.completedFuture(readState(request)));
+    server.registerBlocking(
+        CatalogProtocol.CONFIRM_STATE,
+        identity ->
+            new CatalogProtocol.StateConfirmation(
+                address, raft.getMember().endsWithState(identity)));
     server.register(
         CatalogProtocol.HEARTBEAT,
         heartbeat -> {

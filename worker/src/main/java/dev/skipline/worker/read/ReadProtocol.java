@@ -82,6 +82,7 @@ public final class ReadProtocol {
    * @param fragment runs over the scan's rows, and its output is the result
    * @param allowsSpill whether groups that exceed the node's memory may be held as an output
    * @param compactsText whether packed groups may hold text in the forms of protocol 5
+   * @param scanId if not 0, names the request in {@link StealProtocol}
    */
   public record ScanRequest(
       List<List<SegmentScan>> resultGroups,
@@ -91,7 +92,8 @@ public final class ReadProtocol {
       List<ArrayReference> arrays,
       ExchangeProtocol.@Nullable ScanFragment fragment,
       boolean allowsSpill,
-      @Tag(Tag.FIRST_HINT) boolean compactsText) {
+      @Tag(Tag.FIRST_HINT) boolean compactsText,
+      long scanId) {
     /** Returns this request with each digest in its expressions replaced by the array. */
     ScanRequest resolveArrays(Map<String, VectorList> arraysByDigest) {
       SharedArrays resolver = SharedArrays.createResolver(arraysByDigest);
@@ -108,7 +110,8 @@ public final class ReadProtocol {
           List.of(),
           fragment,
           allowsSpill,
-          compactsText);
+          compactsText,
+          scanId);
     }
   }
 
@@ -191,7 +194,16 @@ public final class ReadProtocol {
     }
   }
 
-  public record Reply(NodeLoad load, Usage usage, Body body) {}
+  /** {@code body} leaves out the chunks of {@code releasedRanges}, which were stolen. */
+  public record Reply(
+      NodeLoad load,
+      Usage usage,
+      Body body,
+      @Nullable List<StealProtocol.ChunkRange> releasedRanges) {
+    public Reply(NodeLoad load, Usage usage, Body body) {
+      this(load, usage, body, null);
+    }
+  }
 
   /** The outcome of a request. */
   public sealed interface Body {}

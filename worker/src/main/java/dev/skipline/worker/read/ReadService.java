@@ -5,6 +5,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.engine.plan.ChunkClaims;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -40,6 +41,7 @@ public final class ReadService implements AutoCloseable {
   private final RetainedResults heldResults;
   private final ExchangeTasks exchangeTasks;
   private final ArrayCache arrayCache;
+  private final StealService stealService;
 
   /** Creates a service that keeps no samples for a warm-up. */
   public ReadService(
@@ -75,6 +77,7 @@ public final class ReadService implements AutoCloseable {
     heldResults = new RetainedResults(heldResultTimeout, spillSpace);
     exchangeTasks = new ExchangeTasks(client, heldResults, spillSpace);
     arrayCache = new ArrayCache(server.getNodePool());
+    stealService = new StealService(server);
     this.scanListener = scanListener;
     loadMeter = new LoadMeter(server.getNodePool().getLimitBytes(), warmUp);
     server.register(
@@ -152,15 +155,20 @@ public final class ReadService implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> submitScan(ReadProtocol.ScanRequest request, NodeTask task) {
+    return stealService.runScan(request, claims -> submitScan(request, claims, task));
+  }
+
+  private CompletableFuture<Reply> submitScan(
+      ReadProtocol.ScanRequest request, ChunkClaims claims, NodeTask task) {
     if (request.fragment() != null) {
-      return runScanFragment(request, request.fragment(), task);
+      return runScanFragment(request, request.fragment(), claims, task);
     }
     MemoryBudget memory =
         request.allowsSpill()
             ? new MemoryBudget("scan", Long.MAX_VALUE, task.getMemory())
             : task.getMemory();
     CompletableFuture<ScanResult> scan =
-        submitChunks(request, request.resultGroups(), ROW_PAGE_BYTES, memory, task);
+        submitChunks(request, request.resultGroups(), ROW_PAGE_BYTES, memory, claims, task);
     CompletableFuture<Reply> reply =
         scan.thenApply(result ->
                 createReply(task, heldResults.packResult(result, request.maxInlineBytes(), task)))
@@ -171,6 +179,7 @@ public final class ReadService implements AutoCloseable {
                 return runScanFragment(
                     request,
                     ExchangeTasks.createSpillFragment((ScanOutput.Groups) request.output()),
+                    claims,
                     task);
               }
               return CompletableFuture.completedFuture(createReply(reportFailure(error)));
@@ -184,6 +193,7 @@ public final class ReadService implements AutoCloseable {
       List<List<SegmentScan>> resultGroups,
       long maxResultBytes,
       MemoryBudget memory,
+      ChunkClaims claims,
       NodeTask task) {
     return executor.submitScan(
         resultGroups,
@@ -193,16 +203,20 @@ public final class ReadService implements AutoCloseable {
             maxResultBytes,
             memory,
             task.getAccount(),
-            request.compactsText()),
+            request.compactsText(),
+            claims),
         files::getSegment);
   }
 
   private CompletableFuture<Reply> runScanFragment(
-      ReadProtocol.ScanRequest request, ExchangeProtocol.ScanFragment fragment, NodeTask task) {
+      ReadProtocol.ScanRequest request,
+      ExchangeProtocol.ScanFragment fragment,
+      ChunkClaims claims,
+      NodeTask task) {
     List<SegmentScan> scans = request.resultGroups().stream().flatMap(List::stream).toList();
     SlicedScan.Scanner scanner =
         (slice, maxResultBytes, memory) ->
-            submitChunks(request, List.of(slice), maxResultBytes, memory, task);
+            submitChunks(request, List.of(slice), maxResultBytes, memory, claims, task);
     return runTask(
         task,
         () -> {
