@@ -20,6 +20,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class ClientConnection extends FrameHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final long MISMATCH_RETRY_SECONDS = 5;
   private static final long TICK_MILLIS = 25;
+  private static final long MAX_TICK_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
   private static final long PING_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long CLOSE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
@@ -86,6 +88,10 @@ final class ClientConnection extends FrameHandler {
   private String sentIncarnationId = "";
   private long nextCallId;
   private boolean tickScheduled;
+
+  /** When the scheduled tick is due. */
+  private long tickNanos;
+
   private boolean pingSent;
   private long silentSinceNanos;
   private volatile long silenceNanos;
@@ -207,6 +213,7 @@ final class ClientConnection extends FrameHandler {
   private void scheduleTick() {
     if (!tickScheduled && !pendingCalls.isEmpty()) {
       tickScheduled = true;
+      tickNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
       var _ = eventLoop.schedule(this::checkCalls, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
@@ -215,21 +222,18 @@ final class ClientConnection extends FrameHandler {
   private void checkCalls() {
     tickScheduled = false;
     long now = System.nanoTime();
-    Map.copyOf(pendingCalls)
-        .forEach((callId, call) -> {
-          if (now - call.deadlineNanos() >= 0) {
-            call.result().completeExceptionally(createFailure(call.method().name() + " timed out"));
-          }
-          if (call.result().isDone()) {
-            pendingCalls.remove(callId);
-            withheldRequests.remove(callId);
-            if (call.usageListener() != null) {
-              canceledUsageListeners.put(callId, call.usageListener());
-            }
-            var _ = writer.dropFrames(callId);
-            writer.addFrame(Frame.createEmpty(Frame.CANCEL, callId));
-          }
-        });
+    // While this process or its event loop was stalled, an answer could not be read.
+    long stallNanos = now - tickNanos - MAX_TICK_LATENESS_NANOS;
+    if (stallNanos > 0) {
+      silentSinceNanos += Math.min(stallNanos, now - silentSinceNanos);
+    }
+    List<Long> endedCallIds = new ArrayList<>(0);
+    pendingCalls.forEach((callId, call) -> {
+      if (call.result().isDone() || now - call.deadlineNanos() >= 0) {
+        endedCallIds.add(callId);
+      }
+    });
+    endedCallIds.forEach(this::endCall);
     if (pingSent) {
       long silence = now - silentSinceNanos;
       silenceNanos = silence;
@@ -243,6 +247,23 @@ final class ClientConnection extends FrameHandler {
       writer.addFrame(Frame.createEmpty(RpcMethod.PING.getFrameType(), ++nextCallId));
     }
     scheduleTick();
+  }
+
+  /** Tells the peer that a call has timed out or was canceled. */
+  private void endCall(long callId) {
+    PendingCall<?> call = pendingCalls.remove(callId);
+    if (call == null) {
+      return;
+    }
+    if (!call.result().isDone()) {
+      call.result().completeExceptionally(createFailure(call.method().name() + " timed out"));
+    }
+    withheldRequests.remove(callId);
+    if (call.usageListener() != null) {
+      canceledUsageListeners.put(callId, call.usageListener());
+    }
+    var _ = writer.dropFrames(callId);
+    writer.addFrame(Frame.createEmpty(Frame.CANCEL, callId));
   }
 
   @Override

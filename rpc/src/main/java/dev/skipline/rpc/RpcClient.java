@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +144,20 @@ public final class RpcClient implements AutoCloseable {
    */
   public long getSilenceNanos(NodeAddress address) {
     return measureSilence(new Route(address, TrafficClass.QUERY, 0));
+  }
+
+  /** Returns a faster form of {@link #getSilenceNanos} for one address. It is thread-safe. */
+  public LongSupplier createSilenceSupplier(NodeAddress address) {
+    Route route = new Route(address, TrafficClass.QUERY, 0);
+    AtomicReference<@Nullable ClientConnection> cached = new AtomicReference<>();
+    return () -> {
+      ClientConnection connection = cached.get();
+      if (connection == null || connection.isClosed()) {
+        connection = connections.get(route);
+        cached.set(connection);
+      }
+      return connection == null ? 0 : connection.getSilenceNanos();
+    };
   }
 
   /** Like {@link #getSilenceNanos(NodeAddress)}, for the connection that carries bulk methods. */

@@ -6,7 +6,9 @@ import dev.skipline.worker.read.StealProtocol;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +65,7 @@ final class Attempt<T> {
   void addTask(DispatchedTask<T> task, long taskRowCount) {
     tasks.add(task);
     sentTasks.add(task);
-    task.activeNodeIds.add(node.getId());
+    task.attempts.add(this);
     rowCount += taskRowCount;
   }
 
@@ -74,7 +76,15 @@ final class Attempt<T> {
 
   /** Whether no other request has any of its tasks. */
   boolean hasExclusiveTasks() {
-    return tasks.stream().allMatch(task -> task.activeNodeIds.size() == 1);
+    return tasks.stream().allMatch(task -> task.attempts.size() == 1);
+  }
+
+  /** Returns the other requests that have some of its tasks. */
+  Set<Attempt<T>> listDuplicates() {
+    Set<Attempt<T>> duplicates = new LinkedHashSet<>();
+    tasks.forEach(task -> duplicates.addAll(task.attempts));
+    duplicates.remove(this);
+    return duplicates;
   }
 
   /** Returns one value for each task of the request. */

@@ -3,12 +3,16 @@ package dev.skipline.broker.dispatch;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.storage.part.StoredFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one of a {@link Dispatcher}'s tasks. */
 final class DispatchedTask<T> {
   final IntArrayList failedNodeIds = new IntArrayList();
-  final IntArrayList activeNodeIds = new IntArrayList(1);
+
+  /** The unsent and running requests that have it. */
+  final List<Attempt<T>> attempts = new ArrayList<>(1);
 
   /** Shrinks when chunks are stolen. */
   T value;
@@ -24,6 +28,15 @@ final class DispatchedTask<T> {
   }
 
   boolean needsRequest() {
-    return !isDone && activeNodeIds.isEmpty();
+    return !isDone && attempts.isEmpty();
+  }
+
+  boolean isActiveOn(int nodeId) {
+    for (Attempt<T> attempt : attempts) {
+      if (attempt.node.getId() == nodeId) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -23,7 +23,6 @@ import dev.skipline.worker.read.StealProtocol.ChunkRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -105,6 +104,7 @@ public final class Dispatcher<T> implements AutoCloseable {
   private final Set<Attempt<T>> running = new LinkedHashSet<>();
   private final Deque<Attempt<T>> unsent = new ArrayDeque<>();
   private final Deque<Attempt<T>> unfetched = new ArrayDeque<>();
+  private final Set<Attempt<T>> fetching = new LinkedHashSet<>();
   private final BlockingQueue<Attempt<T>> replied = new LinkedBlockingQueue<>();
   private final Multiset<Integer> avoidedNodeIds = HashMultiset.create();
   private int maxRequestCount;
@@ -191,7 +191,7 @@ public final class Dispatcher<T> implements AutoCloseable {
     Map<RoutedNode, Attempt<T>> latestAttempts = new HashMap<>();
     for (DispatchedTask<T> task : tasks) {
       RoutedNode node = chooseReplica(chooser, task);
-      if (node == null && task.activeNodeIds.isEmpty() && !task.isRelocated) {
+      if (node == null && task.attempts.isEmpty() && !task.isRelocated) {
         // One more round covers a replica added by repair and a connection that was merely stale.
         task.isRelocated = true;
         task.file = protocol.getFile(task.value, router::findCurrentPart);
@@ -207,7 +207,7 @@ public final class Dispatcher<T> implements AutoCloseable {
           latestAttempts.put(node, attempt);
         }
         attempt.addTask(task, protocol.getRowCount(task.value));
-      } else if (task.activeNodeIds.isEmpty()) {
+      } else if (task.attempts.isEmpty()) {
         throw createUnavailableError(task);
       }
     }
@@ -232,7 +232,18 @@ public final class Dispatcher<T> implements AutoCloseable {
     return chooser.chooseReplica(
         task.file,
         protocol.getRowCount(task.value),
-        nodeId -> task.failedNodeIds.contains(nodeId) || task.activeNodeIds.contains(nodeId));
+        nodeId ->
+            task.failedNodeIds.contains(nodeId)
+                || task.isActiveOn(nodeId)
+                || (!task.attempts.isEmpty() && isBrieflySilent(nodeId)));
+  }
+
+  /** A hedge to such a node would add load while many replies are late. It can follow later. */
+  private boolean isBrieflySilent(int nodeId) {
+    RoutedNode node = router.findNode(nodeId);
+    return node != null
+        && node.isSilent()
+        && node.getSilenceNanos() < RoutingPolicy.LASTING_SILENCE_NANOS;
   }
 
   private SqlException createUnavailableError(DispatchedTask<T> task) {
@@ -284,7 +295,7 @@ public final class Dispatcher<T> implements AutoCloseable {
                 node,
                 startNanos
                     + Math.min(
-                        result.usage().diskWaitNanos(), RoutingPolicy.MAX_NORMAL_DISK_WAIT_NANOS));
+                        result.usage().diskWaitNanos(), RoutingPolicy.MAX_NORMAL_DISK_WAIT_NANOS), result.usage().cpuNanos());
           }
         });
   }
@@ -316,12 +327,12 @@ public final class Dispatcher<T> implements AutoCloseable {
 
   /** Ends a fetch from an unresponsive node whose hedge has a result, which is fetched next. */
   private boolean tryReplaceStalledFetch() {
-    for (Attempt<T> stalled : running) {
-      if (stalled.fetchBytes == 0 || !stalled.node.isUnresponsive()) {
+    for (Attempt<T> stalled : fetching) {
+      if (!stalled.node.isUnresponsive()) {
         continue;
       }
-      for (Attempt<T> hedge : unfetched) {
-        if (hedge.node.isReachable() && !Collections.disjoint(hedge.tasks, stalled.tasks)) {
+      for (Attempt<T> hedge : stalled.listDuplicates()) {
+        if (hedge.held != null && hedge.node.isReachable()) {
           unfetched.remove(hedge);
           unfetched.addFirst(hedge);
           retryAttempt(stalled, _ -> false, null);
@@ -339,6 +350,7 @@ public final class Dispatcher<T> implements AutoCloseable {
     context.getMemory().reserveBytes(2 * byteCount);
     attempt.fetchBytes = byteCount;
     fetchBytes += byteCount;
+    fetching.add(attempt);
     attempt.held = null;
 
     CompletableFuture<Reply> reply =
@@ -438,27 +450,22 @@ public final class Dispatcher<T> implements AutoCloseable {
   private void acceptAttempt(Attempt<T> attempt) {
     attempt.isAccepted = true;
     endAttempt(attempt);
-    hedger.recordAcceptance(attempt);
+    hedger.recordAcceptance(attempt, running.size());
     if (stealer != null) {
       stealer.recordAcceptance(attempt);
     }
-    boolean duplicated = false;
     for (DispatchedTask<T> task : attempt.tasks) {
       checkState(!task.isDone, "a task of file %s has two accepted replies", task.file.id());
       task.isDone = true;
-      duplicated |= !task.activeNodeIds.isEmpty();
     }
     remainingTaskCount -= attempt.tasks.size();
-    if (duplicated) {
-      for (Attempt<T> other : List.copyOf(running)) {
-        if (other.tasks.stream().anyMatch(task -> task.isDone)) {
-          if (other.isHedged) {
-            router.recordLatency(other.node, other.startNanos);
-            other.node.allowStallHedge();
-          }
-          retryAttempt(other, _ -> false, null);
-        }
+    for (Attempt<T> other : attempt.listDuplicates()) {
+      if (other.isHedged) {
+        router.recordLatency(
+            other.node, other.startNanos, requireNonNull(other.meter).getCpuNanos());
+        other.node.allowStallHedge();
       }
+      retryAttempt(other, _ -> false, null);
     }
   }
 
@@ -528,11 +535,12 @@ public final class Dispatcher<T> implements AutoCloseable {
         && reply.join().body() instanceof ReadProtocol.RetainedResult held) {
       attempt.held = held;
     }
-    attempt.tasks.forEach(task -> task.activeNodeIds.rem(attempt.node.getId()));
+    attempt.tasks.forEach(task -> task.attempts.remove(attempt));
     if (attempt.held != null) {
       unfetched.remove(attempt);
       router.discardResult(attempt.node.getAddress(), attempt.held.resultId());
     }
+    fetching.remove(attempt);
     fetchBytes -= attempt.fetchBytes;
     context.getMemory().releaseBytes(attempt.requestBytes + attempt.fetchBytes);
   }

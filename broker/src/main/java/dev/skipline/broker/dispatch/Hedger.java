@@ -11,10 +11,16 @@ import java.util.function.ToIntFunction;
 
 /** Decides which of one query's running requests are repeated on other replicas. */
 final class Hedger<T> {
+  private static final int STRAGGLER_DIVISOR = 10;
+
   private final Router router;
   private final double nanosPerRow;
   private int acceptedCount;
   private long slowestAcceptedNanos;
+
+  /** The greatest latency and size among the replies, without those of the last tenth. */
+  private long normalNanos;
+
   private long largestAcceptedRows;
   private long checkNanos = System.nanoTime();
 
@@ -25,10 +31,14 @@ final class Hedger<T> {
   }
 
   /** Takes an answered request as the measure of its peers. */
-  void recordAcceptance(Attempt<T> attempt) {
+  void recordAcceptance(Attempt<T> attempt, int runningCount) {
     acceptedCount++;
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, System.nanoTime() - attempt.startNanos);
-    largestAcceptedRows = Math.max(largestAcceptedRows, attempt.rowCount);
+    // Each of the last replies would otherwise postpone the hedges of the others.
+    if (runningCount >= acceptedCount / STRAGGLER_DIVISOR) {
+      normalNanos = slowestAcceptedNanos;
+      largestAcceptedRows = Math.max(largestAcceptedRows, attempt.rowCount);
+    }
   }
 
   /**
@@ -45,7 +55,7 @@ final class Hedger<T> {
     long delayNanos =
         Math.max(
             RoutingPolicy.MIN_HEDGE_DELAY_NANOS,
-            Math.max(2 * slowestAcceptedNanos, 10 * router.getTypicalLatencyNanos()));
+            Math.max(2 * normalNanos, 10 * router.getTypicalLatencyNanos()));
     // While most requests run, the query is slow and no node is known to be.
     boolean hasFewRunning =
         running.stream().filter(attempt -> !attempt.isHedge).count() <= acceptedCount + 1;
@@ -133,9 +143,6 @@ final class Hedger<T> {
 
   /** Whether every request for {@code task} waits on an unresponsive node. */
   private boolean isStalled(DispatchedTask<T> task) {
-    return task.activeNodeIds
-        .intStream()
-        .mapToObj(router::findNode)
-        .allMatch(node -> node == null || node.isUnresponsive());
+    return task.attempts.stream().allMatch(attempt -> attempt.node.isUnresponsive());
   }
 }

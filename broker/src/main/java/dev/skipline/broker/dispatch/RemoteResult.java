@@ -1,7 +1,6 @@
 package dev.skipline.broker.dispatch;
 
 import dev.skipline.broker.routing.RoutedNode;
-import dev.skipline.broker.routing.Router;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.planner.access.ScanTask;
@@ -15,8 +14,8 @@ import java.util.List;
 public record RemoteResult(RoutedNode node, ReadProtocol.RetainedResult held, List<ScanTask> tasks)
     implements StageOutput {
   /** The broker checks this too, because the consuming nodes may be as silent as the source. */
-  boolean isLost(Router router) {
-    return router.getClient().getSilenceNanos(node.getAddress())
+  boolean isLost() {
+    return node.getSilenceNanos()
         > ReadProtocol.MAX_SOURCE_SILENCE.toNanos();
   }
 

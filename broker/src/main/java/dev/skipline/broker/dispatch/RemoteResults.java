@@ -87,7 +87,7 @@ public final class RemoteResults implements AutoCloseable {
     Set<UUID> lostIds = new HashSet<>();
     for (int index = 0; index < asked.size(); index++) {
       CompletableFuture<Boolean> reply = replies.get(index);
-      while (!reply.isDone() && !asked.get(index).isLost(router)) {
+      while (!reply.isDone() && !asked.get(index).isLost()) {
         context.awaitResult(
             reply.copy().completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS));
       }

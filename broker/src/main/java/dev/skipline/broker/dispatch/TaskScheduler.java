@@ -29,6 +29,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,9 @@ public final class TaskScheduler implements AutoCloseable {
   private int remainingCount;
   private long slowestAcceptedNanos;
 
+  /** When the sources and the running tasks are examined next. */
+  private long checkNanos = System.nanoTime();
+
   /** Chosen once, so that a short pause of a node adds no other one with its connections. */
   private @Nullable List<RoutedNode> chosenConsumers;
 
@@ -139,10 +143,13 @@ public final class TaskScheduler implements AutoCloseable {
   public boolean runTasks() {
     while (remainingCount > 0) {
       context.checkCancellation();
-      if (sources.stream().anyMatch(source -> source.isLost(router))) {
-        return false;
+      if (System.nanoTime() - checkNanos >= 0) {
+        checkNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS);
+        if (sources.stream().anyMatch(RemoteResult::isLost)) {
+          return false;
+        }
+        requeueStalledTasks();
       }
-      requeueStalledTasks();
       startTasks();
       Attempt attempt = pollReply();
       if (attempt != null && running.contains(attempt) && !handleReply(attempt)) {
@@ -168,7 +175,7 @@ public final class TaskScheduler implements AutoCloseable {
 
   private void requeueStalledTasks() {
     for (Attempt attempt : running) {
-      if ((router.getClient().getSilenceNanos(attempt.node.getAddress()) > MAX_NODE_SILENCE_NANOS
+      if ((attempt.node.getSilenceNanos() > MAX_NODE_SILENCE_NANOS
               || tryHedgeHungAttempt(attempt))
           && stalled.add(attempt)) {
         context.getStatistics().addCount(Counter.HEDGES, 1);
@@ -226,17 +233,21 @@ public final class TaskScheduler implements AutoCloseable {
       return nodes;
     }
     if (chosenConsumers == null) {
+      Set<RoutedNode> avoidedNodes = nodes.stream().filter(this::isAvoided).collect(Collectors.toSet());
       chosenConsumers =
           nodes.stream()
               .sorted(
-                  Comparator.<RoutedNode, Boolean>comparing(
-                          node -> avoidedNodeIds.contains(node.getId()))
+                  Comparator.<RoutedNode, Boolean>comparing(avoidedNodes::contains)
                       .thenComparingLong(node -> HashCommon.murmurHash3(seed + node.getId())))
               .limit(maxNodeCount)
               .toList();
     }
     List<RoutedNode> healthy = chosenConsumers.stream().filter(RoutedNode::isHealthy).toList();
     return healthy.isEmpty() ? chosenConsumers : healthy;
+  }
+
+  private boolean isAvoided(RoutedNode node) {
+    return avoidedNodeIds.contains(node.getId()) || node.isSlow();
   }
 
   private boolean hasCapacity(RoutedNode node) {
@@ -251,7 +262,7 @@ public final class TaskScheduler implements AutoCloseable {
     ToIntFunction<RoutedNode> penalty =
         node ->
             4 * task.failedNodeIds.count(node.getId())
-                + (avoidedNodeIds.contains(node.getId()) ? 2 : 0)
+                + (isAvoided(node) ? 2 : 0)
                 + (preferredIds.contains(node.getId()) ? 0 : 1);
     int minPenalty = nodes.stream().mapToInt(penalty).min().orElse(0);
     long nowNanos = System.nanoTime();

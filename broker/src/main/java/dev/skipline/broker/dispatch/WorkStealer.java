@@ -83,6 +83,9 @@ final class WorkStealer<T> {
       return;
     }
     checkNanos = nowNanos;
+    if (running.stream().noneMatch(attempt -> isOfferDue(attempt, nowNanos - attempt.startNanos))) {
+      return;
+    }
     long requestNanos = RoutingPolicy.REQUEST_NANOS + division.estimateRequestNanos();
     long allowedCount =
         RoutingPolicy.MIN_STEAL_REQUESTS
@@ -135,7 +138,7 @@ final class WorkStealer<T> {
 
   /** Returns infinity for a node that should get no chunks. */
   private double estimateNanosPerRow(RoutedNode node, Attempt<T> victim) {
-    if (isAvoided.test(node.getId()) || !node.isHealthy()) {
+    if (isAvoided.test(node.getId()) || node.isSlow() || !node.isHealthy()) {
       return Double.POSITIVE_INFINITY;
     }
     double typicalNanos =

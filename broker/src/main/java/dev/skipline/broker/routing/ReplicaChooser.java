@@ -3,9 +3,9 @@ package dev.skipline.broker.routing;
 import com.google.common.collect.Multiset;
 import dev.skipline.storage.part.StoredFile;
 import java.util.ArrayList;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
@@ -76,7 +76,7 @@ public final class ReplicaChooser {
 
   private final Router router;
   private final Multiset<Integer> avoidedNodeIds;
-  private final Map<Integer, Candidate> candidates = new HashMap<>();
+  private final Int2ObjectMap<Candidate> candidates = new Int2ObjectOpenHashMap<>();
   private final long nowNanos = System.nanoTime();
 
   /**
@@ -202,8 +202,15 @@ public final class ReplicaChooser {
             * Math.min(1, utilization / RoutingPolicy.COLD_DISK_UTILIZATION);
   }
 
-  private @Nullable Candidate findCandidate(Integer nodeId) {
-    return candidates.computeIfAbsent(nodeId, this::createCandidate);
+  private @Nullable Candidate findCandidate(int nodeId) {
+    Candidate candidate = candidates.get(nodeId);
+    if (candidate == null) {
+      candidate = createCandidate(nodeId);
+      if (candidate != null) {
+        candidates.put(nodeId, candidate);
+      }
+    }
+    return candidate;
   }
 
   private @Nullable Candidate createCandidate(int nodeId) {

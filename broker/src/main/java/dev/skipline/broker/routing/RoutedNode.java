@@ -9,6 +9,7 @@ import dev.skipline.worker.read.ReadProtocol;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /** What one broker knows about a storage node's health and load. Thread-safe. */
 public final class RoutedNode {
@@ -21,6 +22,8 @@ public final class RoutedNode {
   private final String name;
 
   private final RpcClient client;
+  private final LongSupplier silenceNanos;
+  private final DelayMeter delayMeter = new DelayMeter();
   private final AtomicInteger requestsInFlight = new AtomicInteger();
   private volatile ReadProtocol.NodeLoad load = ReadProtocol.NodeLoad.UNKNOWN;
   private volatile long loadNanos = System.nanoTime();
@@ -30,11 +33,6 @@ public final class RoutedNode {
   private volatile boolean unreachable;
   private volatile boolean down;
   private long nextStallHedgeNanos = System.nanoTime();
-
-  /** The moving average of the logarithm of a reply's latency over the typical latency. */
-  private double logSlowdown;
-
-  private volatile double slowdownPenalty;
   private volatile double sustainedUtilization;
   private volatile double excessPenalty = 1;
   private volatile double meanWarmth;
@@ -44,6 +42,7 @@ public final class RoutedNode {
     this.address = address;
     name = address.toString();
     this.client = client;
+    silenceNanos = client.createSilenceSupplier(address);
   }
 
   public String getName() {
@@ -107,12 +106,22 @@ public final class RoutedNode {
     return !unreachable && !isUnresponsive();
   }
 
+  /** See {@link RpcClient#getSilenceNanos}. */
+  public long getSilenceNanos() {
+    return silenceNanos.getAsLong();
+  }
+
+  /** Returns whether the node's replies wait far longer than those of the others, or its code is cold. */
+  public boolean isSlow() {
+    return delayMeter.getPenalty() >= RoutingPolicy.SLOW_NODE_PENALTY || load.isReplaying();
+  }
+
   public boolean isSilent() {
-    return client.getSilenceNanos(address) > RoutingPolicy.SUSPECT_SILENCE_NANOS;
+    return getSilenceNanos() > RoutingPolicy.SUSPECT_SILENCE_NANOS;
   }
 
   public boolean isUnresponsive() {
-    return client.getSilenceNanos(address) > RoutingPolicy.UNRESPONSIVE_SILENCE_NANOS;
+    return getSilenceNanos() > RoutingPolicy.UNRESPONSIVE_SILENCE_NANOS;
   }
 
   /** Returns the relative cost of sending the node more work. Probes it if it seems unhealthy. */
@@ -121,11 +130,20 @@ public final class RoutedNode {
       sendProbeIfDue(nowNanos);
       return 2 * UNHEALTHY_COST;
     }
+    if (isSlow() && tryBeginProbe(nowNanos)) {
+      // It gets few requests, so probes must show whether it still is.
+      var _ =
+          startProbe()
+              .thenRun(() -> delayMeter.recordLatency(System.nanoTime() - nowNanos, 0, System.nanoTime()));
+    }
     return down ? UNHEALTHY_COST : estimateLoadCost(nowNanos) * drawSlowStartPenalty();
   }
 
-  /** Keeps most queries from a node that is colder than the others, and lets the rest warm it. */
+  /** Keeps most queries from a node that is colder than the others, and lets the rest warm it. One that replays its own samples needs none. */
   double drawSlowStartPenalty() {
+    if (load.isReplaying()) {
+      return RoutingPolicy.SLOW_START_PENALTY;
+    }
     double mean = meanWarmth;
     double share = RoutingPolicy.MIN_SLOW_START_SHARE + load.warmth() / mean;
     return mean >= RoutingPolicy.MIN_MEAN_WARMTH && ThreadLocalRandom.current().nextDouble() > share
@@ -143,7 +161,7 @@ public final class RoutedNode {
     double freshness = getFreshness(nowNanos);
     return (RoutingPolicy.IDLE_UTILIZATION + reported.utilization() * freshness)
         * (1 + 0.5 * requestsInFlight.get() / reported.coreCount())
-        * (1 + slowdownPenalty * freshness)
+        * delayMeter.getPenalty()
         * excessPenalty;
   }
 
@@ -180,10 +198,17 @@ public final class RoutedNode {
 
   /** Like {@link #sendProbe}, at most once per interval. */
   void sendProbeIfDue(long nowNanos) {
-    if (nowNanos - probeNanos > RoutingPolicy.PROBE_INTERVAL_NANOS) {
-      probeNanos = nowNanos;
+    if (tryBeginProbe(nowNanos)) {
       sendProbe();
     }
+  }
+
+  private boolean tryBeginProbe(long nowNanos) {
+    boolean isDue = nowNanos - probeNanos > RoutingPolicy.PROBE_INTERVAL_NANOS;
+    if (isDue) {
+      probeNanos = nowNanos;
+    }
+    return isDue;
   }
 
   /** Like {@link #sendProbe}; the result completes normally once the outcome is recorded. */
@@ -243,11 +268,13 @@ public final class RoutedNode {
     unreachable = false;
   }
 
-  /** Records a latency, as the logarithm of its ratio to the typical latency. */
-  synchronized void recordSlowdown(double logRatio, long nowNanos) {
+  /** Records the latency of a request that has used {@code cpuNanos} of CPU time. */
+  void recordLatency(long latencyNanos, long cpuNanos, long nowNanos) {
     reportNanos = nowNanos;
-    logSlowdown += RoutingPolicy.NODE_LATENCY_SMOOTHING * (logRatio - logSlowdown);
-    // Requests differ in size, so a slowdown below 2 is noise.
-    slowdownPenalty = Math.max(0, Math.exp(2 * logSlowdown) - 4);
+    delayMeter.recordLatency(latencyNanos, cpuNanos, nowNanos);
+  }
+
+  DelayMeter getDelayMeter() {
+    return delayMeter;
   }
 }

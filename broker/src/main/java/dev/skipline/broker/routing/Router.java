@@ -185,7 +185,8 @@ public final class Router {
     return (long) Math.exp(logTypicalLatencyNanos);
   }
 
-  public void recordLatency(RoutedNode node, long startNanos) {
+  /** Records a request that has used {@code cpuNanos} of CPU time since {@code startNanos}. */
+  public void recordLatency(RoutedNode node, long startNanos, long cpuNanos) {
     long nowNanos = System.nanoTime();
     double logRatio =
         Math.log((double) Math.max(RoutingPolicy.MIN_LATENCY_NANOS, nowNanos - startNanos));
@@ -193,11 +194,11 @@ public final class Router {
       logRatio -= logTypicalLatencyNanos;
       logTypicalLatencyNanos += RoutingPolicy.CLUSTER_LATENCY_SMOOTHING * logRatio;
     }
-    node.recordSlowdown(logRatio, nowNanos);
+    node.recordLatency(nowNanos - startNanos, cpuNanos, nowNanos);
     updateExcessPenalties(nowNanos);
   }
 
-  /** Compares each node's sustained CPU use with the mean, at most once per interval. */
+  /** Compares each node's delays and sustained CPU use with the others', at most once per interval. */
   synchronized void updateExcessPenalties(long nowNanos) {
     long elapsedNanos = nowNanos - balanceNanos;
     if (elapsedNanos < RoutingPolicy.BALANCE_INTERVAL_NANOS) {
@@ -205,6 +206,7 @@ public final class Router {
     }
     balanceNanos = nowNanos;
     List<RoutedNode> liveNodes = nodes.values().stream().filter(node -> !node.isDown()).toList();
+    DelayMeter.compareMeters(liveNodes.stream().map(RoutedNode::getDelayMeter).toList(), nowNanos);
     double utilizationSum = 0;
     double warmthSum = 0;
     for (RoutedNode node : liveNodes) {

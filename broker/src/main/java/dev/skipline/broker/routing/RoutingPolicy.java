@@ -14,6 +14,9 @@ public final class RoutingPolicy {
   /** After this long, its running requests are hedged regardless of the hedge budget. */
   static final long UNRESPONSIVE_SILENCE_NANOS = MILLISECONDS.toNanos(200);
 
+  /** Until then, hedges avoid silent nodes too: the broker's own link may be at fault. */
+  public static final long LASTING_SILENCE_NANOS = MILLISECONDS.toNanos(2000);
+
   static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -83,10 +86,22 @@ public final class RoutingPolicy {
   /** A shorter latency counts as this, since their logarithms are averaged. */
   static final long MIN_LATENCY_NANOS = 100_000;
 
-  /** The weight of one reply in the typical latency of the cluster, and in that of a node. */
+  /** The weight of one reply in the typical latency of the cluster. */
   static final double CLUSTER_LATENCY_SMOOTHING = 0.002;
 
-  static final double NODE_LATENCY_SMOOTHING = 0.05;
+  /** A reply's delay is the time that it waited, per request and per this much CPU time. */
+  static final double DELAY_UNIT_NANOS = 5e6;
+
+  /** A node is slow once its mean delay exceeds twice the median node's by this much. */
+  static final double NORMAL_DELAY_NANOS = 4e6;
+
+  /** Limits the effect of one pause. */
+  static final double MAX_DELAY_NANOS = 250e6;
+
+  static final double MAX_DELAY_PENALTY = 100;
+
+  /** From this penalty on, a node is probed, steals nothing and gets no exchange tasks. */
+  static final double SLOW_NODE_PENALTY = 4;
 
   /** Reports fade at this time constant, so that a node that gets no requests is tried again. */
   static final double REPORT_DECAY_NANOS = 4e9;
@@ -94,7 +109,7 @@ public final class RoutingPolicy {
   /** Added to a node's CPU use, so that nearly idle nodes cost about the same. */
   static final double IDLE_UTILIZATION = 0.02;
 
-  static final long BALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  static final long BALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   static final double SUSTAINED_LOAD_NANOS = 10e9;
 
   /** Exceeds every preference of {@link ReplicaChooser}, but not the penalty of a slow node. */

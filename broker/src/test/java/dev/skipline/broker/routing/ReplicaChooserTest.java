@@ -75,12 +75,12 @@ class ReplicaChooserTest {
       for (int id = 0; id < NODE_COUNT; id++) {
         utilizations[id] *= 0.99;
         getNode(id).recordLoad(new NodeLoad(utilizations[id], 4, 1 << 30, 0, 0, 0, 1));
-        getNode(id).recordSlowdown(0, simulatedNanos);
+        getNode(id).recordLatency(0, 0, simulatedNanos);
       }
       router.updateExcessPenalties(simulatedNanos);
       simulatedNanos += QUERY_INTERVAL_NANOS;
       IntStream.range(0, NODE_COUNT)
-          .forEach(id -> getNode(id).recordSlowdown(0, System.nanoTime()));
+          .forEach(id -> getNode(id).recordLatency(0, 0, System.nanoTime()));
       int start = random.nextInt(fileCount - taskCount + 1);
       List<StoredFile> tasks = files.subList(start, start + taskCount);
       ReplicaChooser chooser = new ReplicaChooser(router, HashMultiset.create());

@@ -6,12 +6,15 @@ import dev.skipline.worker.read.ReadProtocol.NodeLoad;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RouterTest {
+  private static final long NORMAL_MILLIS = 10;
+
   private Router router;
   private List<RoutedNode> nodes;
   private long nowNanos;
@@ -25,17 +28,20 @@ class RouterTest {
       nodes.forEach(node -> node.startProbe().join());
     }
     nowNanos = System.nanoTime();
-    reportLoads(60, 0.3, 0);
+    reportLoads(60, 0.3, _ -> NORMAL_MILLIS);
   }
 
   /** Reports these values for the first node once a second, and 30% CPU use for the others. */
-  private void reportLoads(int seconds, double utilization, double logSlowdown) {
+  private void reportLoads(int seconds, double utilization, IntToLongFunction latencyMillis) {
     for (int second = 0; second < seconds; second++) {
       nowNanos += Duration.ofSeconds(1).toNanos();
       for (RoutedNode node : nodes) {
         boolean isFirst = node == nodes.getFirst();
         node.recordLoad(new NodeLoad(isFirst ? utilization : 0.3, 1, 1 << 30, 0, 0, 0, 1));
-        node.recordSlowdown(isFirst ? logSlowdown : 0, nowNanos);
+        for (int reply = 0; reply < 20; reply++) {
+          long millis = isFirst ? latencyMillis.applyAsLong(reply) : NORMAL_MILLIS;
+          node.recordLatency(Duration.ofMillis(millis).toNanos(), 1_000_000, nowNanos);
+        }
       }
       router.updateExcessPenalties(nowNanos);
     }
@@ -47,11 +53,11 @@ class RouterTest {
 
   @Test
   void onlyLastingExcessOutweighsTheHomeReplica() {
-    reportLoads(1, 0.36, 0);
+    reportLoads(1, 0.36, _ -> NORMAL_MILLIS);
     assertThat(getCostRatio()).isBetween(1.0, ReplicaChooser.LARGE_AWAY_FROM_HOME_FACTOR);
-    reportLoads(30, 0.36, 0);
+    reportLoads(30, 0.36, _ -> NORMAL_MILLIS);
     assertThat(getCostRatio()).isGreaterThan(ReplicaChooser.LARGE_AWAY_FROM_HOME_FACTOR);
-    reportLoads(30, 0.3, 0);
+    reportLoads(30, 0.3, _ -> NORMAL_MILLIS);
     assertThat(getCostRatio()).isLessThan(1.1);
   }
 
@@ -72,7 +78,23 @@ class RouterTest {
 
   @Test
   void starvedNodeDoesNotAttractWorkByItsLowCpuUse() {
-    reportLoads(120, 0.03, Math.log(10));
+    reportLoads(120, 0.03, _ -> 10 * NORMAL_MILLIS);
     assertThat(getCostRatio()).isGreaterThan(5);
+  }
+
+  @Test
+  void nodeThatStallsInBurstsIsSlowAtOnceAndRecovers() {
+    reportLoads(1, 0.3, reply -> reply < 4 ? 200 : NORMAL_MILLIS);
+    assertThat(nodes.getFirst().isSlow()).isTrue();
+    assertThat(nodes.getLast().isSlow()).isFalse();
+    reportLoads(4, 0.3, _ -> NORMAL_MILLIS);
+    assertThat(getCostRatio()).isLessThan(1.1);
+  }
+
+  @Test
+  void nodeThatReplaysItsSamplesGetsNoQueries() {
+    nodes.getFirst().recordLoad(new NodeLoad(0, 1, 1 << 30, 0, 0, 0, 0, true));
+    assertThat(DoubleStream.generate(nodes.getFirst()::drawSlowStartPenalty).limit(100))
+        .containsOnly(RoutingPolicy.SLOW_START_PENALTY);
   }
 }

@@ -47,7 +47,7 @@ final class LoadMeter {
         cpu.getLoad(),
         diskLoad,
         diskUtilization,
-        warmUp.getWarmth());
+        warmUp.getWarmth(), warmUp.isReplaying());
   }
 
   private void sampleUtilization(long elapsedNanos) {

@@ -157,6 +157,7 @@ public final class ReadProtocol {
    * @param diskLoad the same for its disk
    * @param diskUtilization the recent share of time in which its disk was read
    * @param warmth grows from 0 at its start to 1 when it runs at full speed
+   * @param isReplaying whether it is warming itself up, and is not ready yet
    */
   public record NodeLoad(
       double utilization,
@@ -165,9 +166,20 @@ public final class ReadProtocol {
       double cpuLoad,
       double diskLoad,
       double diskUtilization,
-      double warmth) {
+      double warmth, @Tag(Tag.FIRST_HINT) boolean isReplaying) {
     /** What a broker assumes until a node's first report. */
     public static final NodeLoad UNKNOWN = new NodeLoad(0, 1, 1 << 30, 0, 0, 0, 0);
+
+    public NodeLoad(
+        double utilization,
+        int coreCount,
+        long memoryBytes,
+        double cpuLoad,
+        double diskLoad,
+        double diskUtilization,
+        double warmth) {
+      this(utilization, coreCount, memoryBytes, cpuLoad, diskLoad, diskUtilization, warmth, false);
+    }
   }
 
   /** What a request has cost a node; see {@link ResourceAccount}. */

@@ -56,6 +56,10 @@ public final class ScanWarmUp implements AutoCloseable {
     return samples.isReplaying() ? 0 : Math.min(1, (double) scanCount.get() / WARM_SCAN_COUNT);
   }
 
+  boolean isReplaying() {
+    return samples.isReplaying();
+  }
+
   /** Sends the sampled scans to this node at {@code address}, as a broker would. */
   public void replayScans(RpcClient client, NodeAddress address, FileStore store) {
 
