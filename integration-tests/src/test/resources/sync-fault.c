@@ -1,6 +1,6 @@
 // A library for LD_PRELOAD: fsync and fdatasync fail with EIO while $SYNC_FAULT_FILE exists,
-// and block while $SYNC_STALL_FILE exists, as does opening a Parquet file. If that file is not
-// empty, writes to standard error block too.
+// and block while $SYNC_STALL_FILE exists, as does opening a Parquet or spill file. If that file
+// is not empty, writes to standard error block too.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <linux/fcntl.h>
@@ -39,7 +39,7 @@ ssize_t write(int descriptor, const void *buffer, size_t count) {
 }
 
 int open64(const char *path, int flags, int mode) {
-  if (strstr(path, ".parquet") != NULL) {
+  if (strstr(path, ".parquet") != NULL || strstr(path, ".spill") != NULL) {
     wait_during_stall();
   }
   return syscall(SYS_openat, AT_FDCWD, path, flags, mode);

@@ -1,6 +1,6 @@
 package dev.skipline.formats;
 
-import com.google.common.base.Throwables;
+import dev.skipline.core.task.CancelableIo;
 import dev.skipline.core.task.Cancellation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,8 +9,6 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +19,6 @@ import org.jspecify.annotations.Nullable;
  * may still access its buffer, which the caller must not reuse.
  */
 final class TemporaryFile implements SeekableByteChannel {
-  private interface Operation<T> {
-    T call() throws IOException;
-  }
-
   /** A virtual thread would block its carrier during file I/O. */
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
@@ -108,25 +102,7 @@ final class TemporaryFile implements SeekableByteChannel {
     return channel;
   }
 
-  private <T> T runOperation(Operation<T> operation) throws IOException {
-    if (!isCancelable) {
-      return operation.call();
-    }
-    CompletableFuture<T> result =
-        CompletableFuture.supplyAsync(
-            () -> {
-              try {
-                return operation.call();
-              } catch (IOException failure) {
-                throw new CompletionException(failure);
-              }
-            },
-            executor);
-    Cancellation.awaitCurrent(result.handle((_, _) -> true));
-    if (result.isCompletedExceptionally()) {
-      Throwables.throwIfInstanceOf(result.exceptionNow(), IOException.class);
-      Throwables.throwIfUnchecked(result.exceptionNow());
-    }
-    return result.join();
+  private <T> T runOperation(CancelableIo.Operation<T> operation) throws IOException {
+    return isCancelable ? CancelableIo.callOn(executor, operation) : operation.call();
   }
 }

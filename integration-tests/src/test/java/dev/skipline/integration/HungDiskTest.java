@@ -1,6 +1,7 @@
 package dev.skipline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -33,7 +34,11 @@ class HungDiskTest {
 
       syncFaults.beginStall("storage-1");
       assertTimeoutPreemptively(WRITE_TIMEOUT, () -> cluster.copyCsv("t", csv));
+      StorageFaults.waitUntil(
+          "the node is not ready", () -> faults.fetchReadinessStatus("storage-1") == 503);
       syncFaults.endStall("storage-1");
+      StorageFaults.waitUntil(
+          "the node is ready", () -> faults.fetchReadinessStatus("storage-1") == 200);
       cluster.copyCsv("t", csv);
 
       syncFaults.beginStall("storage-1");
@@ -52,9 +57,28 @@ class HungDiskTest {
   }
 
   @Test
-  @ExpectedFailure("N83")
   void brokerWithHungDiskIsNotReady() throws Exception {
     assertThat(copyParquetOnHungBrokerDisk("5s").readinessStatus()).isEqualTo(503);
+  }
+
+  @Test
+  void timeoutEndsQueryThatSpillsToHungBrokerDisk() throws Exception {
+    String sql =
+        "SELECT max(r) FROM (SELECT row_number() OVER (ORDER BY n % 1000, n) AS r FROM generate_series(1, 300000) n) t";
+    try (TestCluster cluster =
+        TestCluster.start(1, 1, "broker:-Dskipline.maxOperatorBytes=100000")) {
+      SyncFaults syncFaults = new SyncFaults(cluster);
+      syncFaults.restartWithLibrary("broker-1");
+      assertThat(cluster.queryRows(sql)).containsExactly("300000");
+      syncFaults.beginStall("broker-1");
+      assertTimeoutPreemptively(
+          Duration.ofSeconds(25),
+          () ->
+              assertThatThrownBy(() -> cluster.executeSql("SET statement_timeout = '3s'; " + sql))
+                  .hasFieldOrPropertyWithValue("SQLState", "57014"));
+      syncFaults.endStall("broker-1");
+      assertThat(cluster.queryRows(sql)).containsExactly("300000");
+    }
   }
 
   /** The error of a COPY, and the broker's HTTP readiness status while its disk still hangs. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Futures;
 import dev.skipline.ingest.worker.ThreadPriority;
 import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
@@ -13,8 +14,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThreadPriorityTest {
   /** So many concurrent tasks need new threads. */
@@ -52,18 +57,22 @@ class ThreadPriorityTest {
         .containsExactly(normalNiceValue);
   }
 
-  /** The carriers of virtual threads inherit the priority in the same way. */
-  @Test
-  @ExpectedFailure("K24")
-  void commonPoolThreadsThatALoadStartsHaveNormalPriority() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jdkPoolThreadsThatALoadUsesHaveNormalPriority(boolean isVirtual) throws IOException {
     int normalNiceValue = readNiceValue();
     assumeTrue(normalNiceValue < 10, "a load cannot lower its priority further");
-    CompletableFuture<Integer> niceValue = new CompletableFuture<>();
+    Executor pool = isVirtual ? Thread::startVirtualThread : ForkJoinPool.commonPool();
+    List<FutureTask<Integer>> niceValues = new ArrayList<>();
     ThreadPriority.runAtLowPriority(
         "load",
         () -> {
-          var _ = ForkJoinPool.commonPool().submit(() -> niceValue.complete(readNiceValue()));
+          for (int index = 0; index < TASK_COUNT; index++) {
+            niceValues.add(new FutureTask<>(ThreadPriorityTest::readNiceValue));
+            pool.execute(niceValues.getLast());
+          }
         });
-    assertThat(niceValue.join()).isEqualTo(normalNiceValue);
+    assertThat(niceValues.stream().map(Futures::getUnchecked).distinct())
+        .containsExactly(normalNiceValue);
   }
 }

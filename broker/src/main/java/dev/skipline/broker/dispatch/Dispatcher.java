@@ -295,7 +295,8 @@ public final class Dispatcher<T> implements AutoCloseable {
                 node,
                 startNanos
                     + Math.min(
-                        result.usage().diskWaitNanos(), RoutingPolicy.MAX_NORMAL_DISK_WAIT_NANOS), result.usage().cpuNanos());
+                        result.usage().diskWaitNanos(), RoutingPolicy.MAX_NORMAL_DISK_WAIT_NANOS),
+                result.usage().cpuNanos());
           }
         });
   }

@@ -15,8 +15,7 @@ public record RemoteResult(RoutedNode node, ReadProtocol.RetainedResult held, Li
     implements StageOutput {
   /** The broker checks this too, because the consuming nodes may be as silent as the source. */
   boolean isLost() {
-    return node.getSilenceNanos()
-        > ReadProtocol.MAX_SOURCE_SILENCE.toNanos();
+    return node.getSilenceNanos() > ReadProtocol.MAX_SOURCE_SILENCE.toNanos();
   }
 
   /** The keys of a result that is not partitioned yet are taken to be spread evenly. */

@@ -175,8 +175,7 @@ public final class TaskScheduler implements AutoCloseable {
 
   private void requeueStalledTasks() {
     for (Attempt attempt : running) {
-      if ((attempt.node.getSilenceNanos() > MAX_NODE_SILENCE_NANOS
-              || tryHedgeHungAttempt(attempt))
+      if ((attempt.node.getSilenceNanos() > MAX_NODE_SILENCE_NANOS || tryHedgeHungAttempt(attempt))
           && stalled.add(attempt)) {
         context.getStatistics().addCount(Counter.HEDGES, 1);
         attempt.task.failedNodeIds.add(attempt.node.getId());
@@ -233,7 +232,8 @@ public final class TaskScheduler implements AutoCloseable {
       return nodes;
     }
     if (chosenConsumers == null) {
-      Set<RoutedNode> avoidedNodes = nodes.stream().filter(this::isAvoided).collect(Collectors.toSet());
+      Set<RoutedNode> avoidedNodes =
+          nodes.stream().filter(this::isAvoided).collect(Collectors.toSet());
       chosenConsumers =
           nodes.stream()
               .sorted(

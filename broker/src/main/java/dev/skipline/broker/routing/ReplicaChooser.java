@@ -2,9 +2,9 @@ package dev.skipline.broker.routing;
 
 import com.google.common.collect.Multiset;
 import dev.skipline.storage.part.StoredFile;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;

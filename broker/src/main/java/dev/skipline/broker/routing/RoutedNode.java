@@ -111,7 +111,10 @@ public final class RoutedNode {
     return silenceNanos.getAsLong();
   }
 
-  /** Returns whether the node's replies wait far longer than those of the others, or its code is cold. */
+  /**
+   * Returns whether the node's replies wait far longer than those of the others, or its code is
+   * cold.
+   */
   public boolean isSlow() {
     return delayMeter.getPenalty() >= RoutingPolicy.SLOW_NODE_PENALTY || load.isReplaying();
   }
@@ -134,12 +137,16 @@ public final class RoutedNode {
       // It gets few requests, so probes must show whether it still is.
       var _ =
           startProbe()
-              .thenRun(() -> delayMeter.recordLatency(System.nanoTime() - nowNanos, 0, System.nanoTime()));
+              .thenRun(() ->
+                  delayMeter.recordLatency(System.nanoTime() - nowNanos, 0, System.nanoTime()));
     }
     return down ? UNHEALTHY_COST : estimateLoadCost(nowNanos) * drawSlowStartPenalty();
   }
 
-  /** Keeps most queries from a node that is colder than the others, and lets the rest warm it. One that replays its own samples needs none. */
+  /**
+   * Keeps most queries from a node that is colder than the others, and lets the rest warm it. One
+   * that replays its own samples needs none.
+   */
   double drawSlowStartPenalty() {
     if (load.isReplaying()) {
       return RoutingPolicy.SLOW_START_PENALTY;

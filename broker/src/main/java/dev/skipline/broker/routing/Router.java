@@ -198,7 +198,9 @@ public final class Router {
     updateExcessPenalties(nowNanos);
   }
 
-  /** Compares each node's delays and sustained CPU use with the others', at most once per interval. */
+  /**
+   * Compares each node's delays and sustained CPU use with the others', at most once per interval.
+   */
   synchronized void updateExcessPenalties(long nowNanos) {
     long elapsedNanos = nowNanos - balanceNanos;
     if (elapsedNanos < RoutingPolicy.BALANCE_INTERVAL_NANOS) {

@@ -79,7 +79,8 @@ class HedgerTest {
   /** Returns how many of {@code running} are hedged, each with {@link #FAN_OUT} requests. */
   private int countHedges(int acceptedCount, List<Attempt<String>> running, double nanosPerRow) {
     Hedger<String> hedger = new Hedger<>(router, nanosPerRow);
-    createAttempts(acceptedCount, Duration.ZERO).forEach(attempt -> hedger.recordAcceptance(attempt, acceptedCount));
+    createAttempts(acceptedCount, Duration.ZERO)
+        .forEach(attempt -> hedger.recordAcceptance(attempt, acceptedCount));
     Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(2 * RoutingPolicy.HEDGE_CHECK_NANOS));
     AtomicInteger count = new AtomicInteger();
     hedger.hedgeAttempts(

@@ -19,28 +19,38 @@ import org.jspecify.annotations.Nullable;
 /** An append-only temporary file of checksummed blocks. Thread-safe. */
 public final class SpillFile implements AutoCloseable {
   private final SpillSpace space;
+
+  /** Is held during I/O, so {@link #close} must not wait for it. */
+  private final Object fileLock = new Object();
+
+  /** Guarded by {@link #fileLock}. */
   private @Nullable RandomAccessFile file;
+
+  // Written under this object's monitor.
   private long length;
-  private boolean closed;
+  private boolean isUsed;
+  private volatile boolean closed;
 
   /** The location and CRC-32C of the bytes of one append. */
   public record Block(long offset, int length, int checksum) {}
+
+  private interface FileAccess {
+    void transferBytes(RandomAccessFile file) throws IOException;
+  }
 
   SpillFile(SpillSpace space) {
     this.space = space;
   }
 
   /** Writes the remaining {@code bytes}, or throws DISK_FULL if they exceed the quota. */
-  public synchronized Block appendBytes(ByteBuffer bytes) {
+  public Block appendBytes(ByteBuffer bytes) {
     ByteBuffer heap =
         bytes.hasArray() ? bytes : ByteBuffer.allocate(bytes.remaining()).put(bytes.slice()).flip();
-    Block block = new Block(length, heap.remaining(), computeChecksum(heap));
+    Block block =
+        new Block(reserveBytes(heap.remaining()), heap.remaining(), computeChecksum(heap));
+    int start = heap.arrayOffset() + heap.position();
     try {
-      RandomAccessFile target = openFile();
-      space.reserveBytes(block.length);
-      length += block.length;
-      target.seek(block.offset);
-      target.write(heap.array(), heap.arrayOffset() + heap.position(), block.length);
+      accessFile(block.offset, target -> target.write(heap.array(), start, block.length));
     } catch (IOException failure) {
       throw SqlException.of(SqlState.IO_ERROR, "cannot write a spill file: %s", failure);
     }
@@ -51,11 +61,7 @@ public final class SpillFile implements AutoCloseable {
   public ByteBuffer readBytes(Block block) {
     byte[] bytes = new byte[block.length];
     try {
-      synchronized (this) {
-        RandomAccessFile source = openFile();
-        source.seek(block.offset);
-        source.readFully(bytes);
-      }
+      accessFile(block.offset, source -> source.readFully(bytes));
     } catch (IOException failure) {
       throw SqlException.of(SqlState.IO_ERROR, "cannot read a spill file: %s", failure);
     }
@@ -84,14 +90,33 @@ public final class SpillFile implements AutoCloseable {
     };
   }
 
-  private RandomAccessFile openFile() throws IOException {
+  /** Returns the offset of a new block. */
+  private synchronized long reserveBytes(int byteCount) {
+    checkOpen();
+    space.reserveBytes(byteCount);
+    isUsed = true;
+    length += byteCount;
+    return length - byteCount;
+  }
+
+  private void checkOpen() {
     if (closed) {
       throw new SqlException(SqlState.QUERY_CANCELED, "the spill file is closed");
     }
-    if (file == null) {
-      file = space.openFile();
-    }
-    return file;
+  }
+
+  private void accessFile(long offset, FileAccess access) throws IOException {
+    space.runIo(() -> {
+      synchronized (fileLock) {
+        checkOpen();
+        if (file == null) {
+          file = space.openFile();
+        }
+        file.seek(offset);
+        access.transferBytes(file);
+        return true;
+      }
+    });
   }
 
   private static int computeChecksum(ByteBuffer bytes) {
@@ -105,9 +130,17 @@ public final class SpillFile implements AutoCloseable {
     closed = true;
     space.releaseBytes(length);
     length = 0;
+    if (isUsed) {
+      space.startIo(this::closeFile);
+    }
+  }
+
+  private void closeFile() {
     try {
-      if (file != null) {
-        file.close();
+      synchronized (fileLock) {
+        if (file != null) {
+          file.close();
+        }
       }
     } catch (IOException _) {
       // The file is unlinked, and its content is no longer needed.

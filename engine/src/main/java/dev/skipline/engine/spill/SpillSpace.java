@@ -3,12 +3,16 @@ package dev.skipline.engine.spill;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.CancelableIo;
+import dev.skipline.core.task.SharedThreadPool;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's directory and quota for data that does not fit in memory. Thread-safe. A file is
@@ -22,6 +26,7 @@ public final class SpillSpace {
   private final Path directory;
   private final long quotaBytes;
   private final long maxOperatorBytes;
+  private final @Nullable Executor ioExecutor;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
 
@@ -32,9 +37,37 @@ public final class SpillSpace {
 
   /** An operator spills once it holds {@code maxOperatorBytes}, even if memory is plentiful. */
   public SpillSpace(Path directory, long quotaBytes, long maxOperatorBytes) {
+    this(directory, quotaBytes, maxOperatorBytes, null);
+  }
+
+  private SpillSpace(
+      Path directory, long quotaBytes, long maxOperatorBytes, @Nullable Executor ioExecutor) {
+    this.ioExecutor = ioExecutor;
     this.maxOperatorBytes = maxOperatorBytes;
     this.directory = directory;
     this.quotaBytes = quotaBytes;
+  }
+
+  /**
+   * Returns an empty space whose file I/O runs on other threads, so that a canceled statement does
+   * not wait for a disk that hangs.
+   */
+  public SpillSpace withIoThreads() {
+    return new SpillSpace(
+        directory, quotaBytes, maxOperatorBytes, new SharedThreadPool("spill-io"));
+  }
+
+  void runIo(CancelableIo.Operation<?> operation) throws IOException {
+    var _ = ioExecutor == null ? operation.call() : CancelableIo.callOn(ioExecutor, operation);
+  }
+
+  /** Does not wait for {@code operation} if the space has I/O threads. */
+  void startIo(Runnable operation) {
+    if (ioExecutor == null) {
+      operation.run();
+    } else {
+      ioExecutor.execute(operation);
+    }
   }
 
   public boolean isEnabled() {

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletionException;
  * Lets queries preempt write tasks. The JVM ignores {@link Thread#setPriority} on Linux, where
  * setpriority(2) applies to the calling thread alone; on other systems it would slow the whole
  * process. An unprivileged thread cannot raise its priority again, and threads that it starts
- * inherit it.
+ * inherit it, so shared pools start theirs beforehand or through another thread.
  */
 public final class ThreadPriority {
   /** The scheduler then gives the thread about a tenth of a contended core. */
@@ -45,6 +45,7 @@ public final class ThreadPriority {
     if (!System.getProperty("os.name").equals("Linux")) {
       return;
     }
+    JdkThreadPools.startThreads();
     Linker linker = Linker.nativeLinker();
     try {
       var _ =

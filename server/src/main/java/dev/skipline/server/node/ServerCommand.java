@@ -17,6 +17,8 @@ import dev.skipline.server.session.Authenticator;
 import dev.skipline.server.session.BrokerServices;
 import dev.skipline.server.session.StatementMetrics;
 import dev.skipline.storage.disk.DiskScheduler;
+import dev.skipline.storage.io.DiskStallProbe;
+import dev.skipline.storage.io.WriteGate;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -79,7 +81,7 @@ public final class ServerCommand implements Callable<Integer> {
     } else {
       CatalogNode node = CatalogNode.start(config, options.createAdminUser(), options.replicaCount);
       shutdown.addService(node);
-      http.setReadinessCheck(node::checkReady);
+      http.setReadinessCheck(addDiskCheck(node::checkReady));
     }
     shutdown.addService(() -> http.markUnavailable("the node is shutting down"));
     if (options.readyFile != null) {
@@ -93,7 +95,7 @@ public final class ServerCommand implements Callable<Integer> {
   private void startBroker(
       NodeConfig config, HttpService http, @Nullable SSLContext tlsContext, ShutdownHook shutdown)
       throws IOException, InterruptedException {
-    SpillSpace spillSpace = options.createSpillSpace();
+    SpillSpace spillSpace = options.createSpillSpace().withIoThreads();
     Broker broker = Broker.start(config, spillSpace);
     shutdown.addService(broker);
     QueryWarmUp warmUp = new QueryWarmUp(config.dataDirectory(), options.getWarmUpLimit());
@@ -137,7 +139,18 @@ public final class ServerCommand implements Callable<Integer> {
     QueryEndpoint.register(http, brokerServices);
     ConsoleEndpoint.register(http);
     warmUp.replayQueries(sessions);
-    http.setReadinessCheck(readCatalog);
+    http.setReadinessCheck(addDiskCheck(readCatalog));
+  }
+
+  /** Returns a readiness check that first fails if the data directory's disk hangs. */
+  private Runnable addDiskCheck(Runnable check) {
+    DiskStallProbe probe =
+        new DiskStallProbe(
+            options.dataDirectory.resolve("write-probe"), new WriteGate(options.dataDirectory));
+    return () -> {
+      probe.awaitProbe();
+      check.run();
+    };
   }
 
   private static void retryUntilAvailable(Runnable readCatalog) throws InterruptedException {

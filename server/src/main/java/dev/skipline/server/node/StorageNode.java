@@ -71,8 +71,9 @@ public final class StorageNode implements AutoCloseable {
     return store;
   }
 
-  /** Throws if the node was removed or the catalog refuses its identity. */
+  /** Throws if the node was removed, its drive hangs or has failed, or its identity is refused. */
   public void checkReady() {
+    store.getDrive().checkReady();
     membership.checkReady();
   }
 

@@ -47,7 +47,8 @@ final class LoadMeter {
         cpu.getLoad(),
         diskLoad,
         diskUtilization,
-        warmUp.getWarmth(), warmUp.isReplaying());
+        warmUp.getWarmth(),
+        warmUp.isReplaying());
   }
 
   private void sampleUtilization(long elapsedNanos) {

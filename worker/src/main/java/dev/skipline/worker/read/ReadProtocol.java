@@ -166,7 +166,8 @@ public final class ReadProtocol {
       double cpuLoad,
       double diskLoad,
       double diskUtilization,
-      double warmth, @Tag(Tag.FIRST_HINT) boolean isReplaying) {
+      double warmth,
+      @Tag(Tag.FIRST_HINT) boolean isReplaying) {
     /** What a broker assumes until a node's first report. */
     public static final NodeLoad UNKNOWN = new NodeLoad(0, 1, 1 << 30, 0, 0, 0, 0);
 

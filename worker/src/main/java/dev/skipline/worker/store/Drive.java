@@ -3,6 +3,9 @@ package dev.skipline.worker.store;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.core.error.FatalErrors;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.io.DiskStallProbe;
 import dev.skipline.storage.io.DurableFiles;
 import dev.skipline.storage.io.WriteGate;
 import java.io.File;
@@ -73,6 +76,7 @@ public final class Drive implements AutoCloseable {
   final Path temporaryDirectory;
   private final Listener listener;
   private final WriteGate writeGate;
+  private final DiskStallProbe stallProbe;
   private final AtomicInteger changeCount = new AtomicInteger();
   private volatile VolumeCheck volumeCheck = () -> {};
   private volatile Health health = new Health(State.FAILED, "");
@@ -98,6 +102,7 @@ public final class Drive implements AutoCloseable {
     this.directory = directory;
     this.listener = listener;
     writeGate = new WriteGate(directory);
+    stallProbe = new DiskStallProbe(directory.resolve("write-probe"), writeGate);
     fileDirectory = directory.resolve("files");
     temporaryDirectory = directory.resolve("temporary");
   }
@@ -110,6 +115,23 @@ public final class Drive implements AutoCloseable {
   /** Every write to the data directory needs a permit of this gate, which closes with the drive. */
   public WriteGate getWriteGate() {
     return writeGate;
+  }
+
+  DiskStallProbe getStallProbe() {
+    return stallProbe;
+  }
+
+  /** Throws if the drive is out of service or hangs. A read-only one still serves its files. */
+  public void checkReady() {
+    Health current = health;
+    if (current.state == State.FAILED) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "drive %s is out of service: %s",
+          directory,
+          current.problem);
+    }
+    stallProbe.awaitProbe();
   }
 
   public void startProbes() {

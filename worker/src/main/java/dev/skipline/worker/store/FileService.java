@@ -17,6 +17,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.storage.disk.DiskScheduler;
+import dev.skipline.storage.io.DiskStallProbe;
 import dev.skipline.storage.io.WriteGate;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -32,7 +33,7 @@ public final class FileService {
 
   private final FileStore store;
   private final Scrubber scrubber;
-  private final DriveStallProbe stallProbe;
+  private final DiskStallProbe stallProbe;
 
   /** The temporary files of uploads in progress; those of dead senders expire. */
   private final Cache<UUID, Path> uploads;
@@ -41,8 +42,7 @@ public final class FileService {
     this.store = store;
     this.scrubber = scrubber;
     WriteGate writeGate = store.getDrive().getWriteGate();
-    stallProbe =
-        new DriveStallProbe(store.getTemporaryDirectory().resolveSibling("write-probe"), writeGate);
+    stallProbe = store.getDrive().getStallProbe();
     uploads =
         Caffeine.newBuilder()
             .expireAfterAccess(UPLOAD_IDLE_TIMEOUT)
