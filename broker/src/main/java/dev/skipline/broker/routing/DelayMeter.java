@@ -33,7 +33,7 @@ final class DelayMeter {
     for (DelayAverage average : averages) {
       excess = Math.max(excess, average.computeExcess(nowNanos));
     }
-    penalty = Math.clamp(excess * excess, 1, RoutingPolicy.MAX_DELAY_PENALTY);
+    penalty = Math.clamp(excess * excess * excess, 1, RoutingPolicy.MAX_DELAY_PENALTY);
   }
 
   private synchronized double computeMeanNanos(int index, long nowNanos) {

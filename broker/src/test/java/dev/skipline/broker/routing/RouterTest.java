@@ -84,10 +84,10 @@ class RouterTest {
 
   @Test
   void nodeThatStallsInBurstsIsSlowAtOnceAndRecovers() {
-    reportLoads(1, 0.3, reply -> reply < 4 ? 200 : NORMAL_MILLIS);
+    reportLoads(1, 0.3, reply -> reply < 6 ? 250 : NORMAL_MILLIS);
     assertThat(nodes.getFirst().isSlow()).isTrue();
     assertThat(nodes.getLast().isSlow()).isFalse();
-    reportLoads(4, 0.3, _ -> NORMAL_MILLIS);
+    reportLoads(6, 0.3, _ -> NORMAL_MILLIS);
     assertThat(getCostRatio()).isLessThan(1.1);
   }
 
