@@ -432,7 +432,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     if (broker != null) {
       NodeMetrics metrics =
           sampler.sampleMetrics(broker.dataDirectory().toFile().getUsableSpace(), 0);
-      dueReport.set(new NodeReport("broker", null, broker.address(), broker.zone(), "up", metrics));
+      NodeReport report =
+          new NodeReport("broker", null, broker.address(), broker.zone(), "up", metrics);
+      dueReport.set(report);
+      // The next read calls the members of the last quorum.
+      connection.callFollowers(createReadRequest(report), RENEWAL_INTERVAL);
     }
     try {
       awaitFreshRead();

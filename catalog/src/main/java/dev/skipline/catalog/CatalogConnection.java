@@ -81,6 +81,16 @@ public final class CatalogConnection {
     knownMembers.forEach(rpc::openConnection);
   }
 
+  /** Shows each follower that the caller reaches it, which decides who should lead. */
+  void callFollowers(ReadRequest request, Duration timeout) {
+    Quorum quorum = lastQuorum;
+    for (NodeAddress member : knownMembers) {
+      if (quorum != null && !quorum.members().contains(member)) {
+        var _ = rpc.call(member, CatalogProtocol.READ, request, timeout);
+      }
+    }
+  }
+
   /** {@code members} are all those that a verified leader lists. */
   public void addKnownMembers(List<NodeAddress> members) {
     knownMembers.addAll(members);

@@ -210,13 +210,19 @@ public final class Router {
     List<RoutedNode> liveNodes = nodes.values().stream().filter(node -> !node.isDown()).toList();
     DelayMeter.compareMeters(liveNodes.stream().map(RoutedNode::getDelayMeter).toList(), nowNanos);
     double utilizationSum = 0;
+    int normalCount = 0;
     double warmthSum = 0;
     for (RoutedNode node : liveNodes) {
-      utilizationSum += node.updateSustainedUtilization(nowNanos, elapsedNanos);
+      double utilization = node.updateSustainedUtilization(nowNanos, elapsedNanos);
+      // A slow node is avoided, and its low CPU use is no reason to penalize all others.
+      if (!node.isSlow()) {
+        utilizationSum += utilization;
+        normalCount++;
+      }
       warmthSum += node.getLoad().warmth();
     }
     for (RoutedNode node : liveNodes) {
-      node.updateExcessPenalty(utilizationSum / liveNodes.size());
+      node.updateExcessPenalty(utilizationSum / Math.max(1, normalCount));
       node.setMeanWarmth(warmthSum / liveNodes.size());
     }
   }

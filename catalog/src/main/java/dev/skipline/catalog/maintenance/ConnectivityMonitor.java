@@ -23,8 +23,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a follower that is better connected than the leader. A node that cannot reach the leader
- * calls all members, whereas a dead or paused node calls none, and so causes no election.
+ * Finds a follower that is better connected than the leader. A broker, and a storage node that
+ * cannot reach the leader, call all members, whereas a dead or paused node calls none, and so
+ * causes no election.
  */
 public final class ConnectivityMonitor {
   static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -91,7 +92,7 @@ public final class ConnectivityMonitor {
         Sets.difference(
             reached, Set.copyOf(pingNodes(rpc, new AddressList(List.copyOf(reached))).addresses()));
     Set<NodeAddress> brokers = getKnownBrokers().keySet();
-    // No member needs to call a broker, so one that answers no ping counts for each of them.
+    // No member needs to call a broker, so one counts for each member that it calls.
     long ownPairCount = countPairs(Sets.difference(reached, Sets.difference(unanswered, brokers)));
     for (var reply :
         rpc.callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2))
@@ -99,9 +100,7 @@ public final class ConnectivityMonitor {
       List<NodeContact> callers =
           contactsByFollower.getOrDefault(reply.getKey(), new ContactList(List.of())).contacts();
       Set<NodeAddress> nodes = new HashSet<>(reply.getValue().addresses());
-      nodes.addAll(
-          Sets.intersection(
-              brokers, Sets.union(unanswered, selectRecent(callers, FailureDetector.DOWN_AFTER))));
+      nodes.addAll(Sets.intersection(brokers, selectRecent(callers, FailureDetector.DOWN_AFTER)));
       if (countPairs(nodes) > ownPairCount) {
         return reply.getKey();
       }

@@ -1,7 +1,6 @@
 package dev.skipline.catalog.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.CatalogProtocol.AddressList;
@@ -30,6 +29,8 @@ class ConnectivityMonitorTest {
   private final NodeAddress reached =
       new NodeAddress("127.0.0.1", storageServer.listen("127.0.0.1", 0));
 
+  private volatile boolean brokerCallsFollower;
+
   @AfterEach
   void closeServers() {
     brokerServer.close();
@@ -46,21 +47,19 @@ class ConnectivityMonitorTest {
   @Test
   void countsABrokerThatNoMemberCanCall() {
     brokerServer.close();
+    brokerCallsFollower = true;
     assertThat(findsBetterMember(_ -> 0, reached, MISSED)).isTrue();
     assertThat(findsBetterMember(_ -> 0, MISSED)).as("equal reach").isFalse();
   }
 
-  /** An expected failure: the inner assertion states the correct behavior. */
   @Test
   void twoMembersDoNotPreferEachOther() {
     // The broker calls only the first member, and one storage node reaches only the second.
     brokerServer.close();
     boolean firstResigns = findsBetterMember(_ -> 0, reached, MISSED);
     boolean secondResigns = prefersMemberThatTheBrokerCalls();
-    assertThrows(
-        AssertionError.class,
-        () -> assertThat(firstResigns && secondResigns).isFalse(),
-        "N70 no longer fails");
+    assertThat(firstResigns).isFalse();
+    assertThat(secondResigns).isTrue();
   }
 
   private boolean prefersMemberThatTheBrokerCalls() {
@@ -109,7 +108,11 @@ class ConnectivityMonitorTest {
           CatalogProtocol.LIST_CONTACTS,
           _ -> {
             long silenceMillis = getSilenceMillis.applyAsLong(checkIndex.get());
-            return new ContactList(List.of(new NodeContact(MISSED, false, "", silenceMillis)));
+            var missed = new NodeContact(MISSED, false, "", silenceMillis);
+            return new ContactList(
+                brokerCallsFollower
+                    ? List.of(missed, new NodeContact(broker, true, "", 0))
+                    : List.of(missed));
           });
       follower.registerBlocking(
           CatalogProtocol.PING_NODES, _ -> new AddressList(List.of(followerReach)));

@@ -1,6 +1,7 @@
 package dev.skipline.ingest.worker;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.core.error.FatalErrors;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -35,7 +36,10 @@ final class JdkThreadPools {
     long intervalMillis = KEEP_ALIVE_INTERVAL.toMillis();
     var _ =
         commonPool.scheduleWithFixedDelay(
-            () -> {}, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+            FatalErrors.guardPeriodicTask(() -> {}),
+            intervalMillis,
+            intervalMillis,
+            TimeUnit.MILLISECONDS);
     Thread.startVirtualThread(() -> {
       while (true) {
         Uninterruptibles.sleepUninterruptibly(KEEP_ALIVE_INTERVAL);
