@@ -74,7 +74,7 @@ class StateConfirmationTest {
 
         // Without its storage node, a restarted catalog cannot verify its logs.
         faults.cluster().killAllNodes();
-        faults.launchNodes(CatalogFaults.MEMBERS);
+        faults.cluster().startNodes(CatalogFaults.MEMBERS);
         for (String member : CatalogFaults.MEMBERS) {
           faults.waitUntilReadiness(member, 200);
         }
