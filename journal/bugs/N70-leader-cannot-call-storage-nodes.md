@@ -16,4 +16,7 @@ returns: a tester saw four resignations in 54 s, while all 18 loads committed. T
 
 **Attempt to end the alternation.** Counting a broker for a follower only if it calls that follower or answers its ping made
 `countsABrokerThatNoMemberCanCall` fail, which is the stall of all loads: a broker that reaches the leader need not call a follower.
-A fix needs brokers to report which members they reach. `ConnectivityMonitorTest.twoMembersDoNotPreferEachOther` is the expected failure.
+
+**Fix of the alternation.** Each broker now calls every member twice a second, so that rule holds: a broker counts for a follower that it calls, or whose ping it answers.
+`twoMembersDoNotPreferEachOther` was the expected failure. In `countsABrokerThatNoMemberCanCall` the broker now calls the follower. A broker of the last release
+does not, so until it is upgraded, it counts only for followers that can call it. The tester's script was not run again.

@@ -20,5 +20,9 @@ blocks the creation; no test blocks a write or read. The cost is a thread per fi
 was not measured. A canceled `COPY` keeps its thread until the disk responds. The first version also used the thread
 outside a task, which slowed `ParquetDamageTest`.
 
-**Open, not attempted.** Spilling may wait in the same way, and a node with a hung disk reports ready.
-Expected failure: `HungDiskTest.brokerWithHungDiskIsNotReady`.
+**Spilling.** A broker's spill files are read, written and closed on other threads, through the same `CancelableIo`.
+`HungDiskTest.timeoutEndsQueryThatSpillsToHungBrokerDisk` blocks the creation of a file. The cost is a thread handoff per block, which was not measured.
+Storage nodes keep direct I/O, since a broker does not wait for a canceled task.
+
+**Readiness.** The check of every role syncs a probe file at most every 5 s, waits for it, and fails after 10 s. A storage node whose drive is out of
+service is not ready either. `HungDiskTest.brokerWithHungDiskIsNotReady` was the expected failure; no test covers a catalog member or a failed drive.
