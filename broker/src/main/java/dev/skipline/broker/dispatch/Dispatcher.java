@@ -1,5 +1,6 @@
 package dev.skipline.broker.dispatch;
 
+import dev.skipline.rpc.NodeAddress;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -66,8 +67,8 @@ public final class Dispatcher<T> implements AutoCloseable {
       return 0;
     }
 
-    /** Makes later requests for {@code tasks} carry the arrays that a node lacks. */
-    default void addMissingArrays(List<T> tasks, List<String> digests) {
+    /** Makes later requests for {@code tasks} supply the arrays that {@code node} lacks. */
+ default void addMissingArrays(NodeAddress node, List<T> tasks, List<String> digests) {
       throw new IllegalStateException("the request names no arrays, but a node lacks " + digests);
     }
 
@@ -431,7 +432,7 @@ public final class Dispatcher<T> implements AutoCloseable {
         unfetched.add(attempt);
       }
       case ReadProtocol.MissingArrays missing -> {
-        protocol.addMissingArrays(attempt.getValues(), missing.digests());
+        protocol.addMissingArrays(attempt.node.getAddress(), attempt.getValues(), missing.digests());
         repeatAttempt(attempt);
       }
       case ReadProtocol.Expired _ -> requeueAttempt(attempt);

@@ -1,5 +1,6 @@
 package dev.skipline.broker.scan;
 
+import dev.skipline.rpc.NodeAddress;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.skipline.broker.admission.Permit;
@@ -147,7 +148,7 @@ public final class DistributedScan
         new Dispatcher<>(router, this, export ? EXPORT_REQUEST_COUNT : Integer.MAX_VALUE, context);
     dispatcher.addTasks(tasks);
     filters = new SharedFilters(tasks, output);
-    arrays = new ArraySender(filters.getArrays(), context.getMemory());
+    arrays = new ArraySender(filters.getArrays(), router.getFeatureLevel(), context.getMemory());
     requestMemory = new MemoryReservation(context.getMemory());
     if (!tasks.isEmpty()) {
       // The plan holds the decoded form of the prefix.
@@ -260,8 +261,8 @@ public final class DistributedScan
   }
 
   @Override
-  public void addMissingArrays(List<ScanTask> tasks, List<String> digests) {
-    arrays.addMissingArrays(tasks, digests);
+  public void addMissingArrays(NodeAddress node, List<ScanTask> tasks, List<String> digests) {
+    arrays.addMissingArrays(node, tasks, digests);
   }
 
   @Override

@@ -22,7 +22,8 @@ final class SortKeyHistograms implements GroupHistograms {
   /** Separate from the workspace's, since an addition can compact a histogram. */
   private final SectionDecoder inputDecoder;
 
-  private Histogram[] histograms = {};
+  private final DenseCounts denseCounts;
+ private Histogram[] histograms = {};
   private int groupCount;
 
   SortKeyHistograms(DataType type, MemoryReservation memory) {
@@ -30,9 +31,11 @@ final class SortKeyHistograms implements GroupHistograms {
     this.memory = memory;
     workspace = new Histogram.Workspace(memory);
     inputDecoder = new SectionDecoder(memory);
+ denseCounts = new DenseCounts(memory, group -> histograms[group]);
   }
 
   Histogram getHistogram(int group) {
+ denseCounts.flushCounts();
     return histograms[group];
   }
 
@@ -50,7 +53,9 @@ final class SortKeyHistograms implements GroupHistograms {
     Histogram[] histogramsByGroup = histograms;
     long[] keys = Vectors.toReversibleSortKeys(values);
     boolean[] nulls = values.nulls();
-    if (groupCount == 1 && nulls == null) {
+    if (counts == null && denseCounts.addValues(groupIds, keys, nulls, values.size(), groupCount)) {
+ return; }
+ if (groupCount == 1 && nulls == null) {
       histogramsByGroup[0].addEntries(keys, counts, values.size());
       return;
     }
@@ -83,7 +88,7 @@ final class SortKeyHistograms implements GroupHistograms {
   }
 
   private List<ByteRange> serializeGroup(int group) {
-    List<byte[]> sections = histograms[group].serializeEntries();
+    List<byte[]> sections = getHistogram(group).serializeEntries();
     List<ByteRange> ranges = new ArrayList<>(sections.size());
     for (byte[] section : sections) {
       ranges.add(new ByteRange(section, 0, HistogramSection.readLength(section, 0)));
@@ -93,6 +98,6 @@ final class SortKeyHistograms implements GroupHistograms {
 
   @Override
   public Distribution readDistribution(int group) {
-    return new SortKeyDistribution(type, histograms[group]);
+    return new SortKeyDistribution(type, getHistogram(group));
   }
 }

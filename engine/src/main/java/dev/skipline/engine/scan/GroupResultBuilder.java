@@ -45,6 +45,11 @@ final class GroupResultBuilder implements ResultBuilder {
   /** Larger batches hold collected values, which a merge on this node would hardly shrink. */
   private static final long MAX_MERGED_BATCH_BYTES = 32 << 20;
 
+  /** Nor would it shrink sets and lists of this total size, unless each worker has found repeats. */
+  private static final long MIN_UNMERGED_BYTES = 128 << 10;
+
+  private static final int MIN_ROWS_PER_MERGED_BYTE = 2;
+
   private final ScanOutput output;
   private final boolean allowsPartitions;
   private final boolean compactsText;
@@ -54,6 +59,8 @@ final class GroupResultBuilder implements ResultBuilder {
   private final List<Batch> partials = new ArrayList<>();
 
   private int unpartitionedWorkerCount;
+ private long unpartitionedRowCount;
+ private boolean collectsValues;
   private volatile boolean exceedsGroupLimit;
   private volatile boolean skipsTables;
   private volatile @Nullable RadixAggregation partitions;
@@ -86,16 +93,14 @@ final class GroupResultBuilder implements ResultBuilder {
     }
     if (unpartitionedWorkerCount > 1
         && partitions == null
-        && (!allowsPartitions
-            || partials.stream()
-                .allMatch(partial -> partial.estimateBytes() < MAX_MERGED_BATCH_BYTES))) {
+        && (!allowsPartitions || repaysMerge())) {
       Aggregator merged = Aggregator.create(output, memory);
       while (!partials.isEmpty()) {
         Batch partial = partials.removeLast();
         memory.releaseBytes(partial.estimateBytes());
         merged.mergePartial(partial);
       }
-      addUnpartitioned(merged);
+      addUnpartitioned(merged, 0);
     }
     RadixAggregation finished = partitions;
     if (finished != null) {
@@ -104,13 +109,21 @@ final class GroupResultBuilder implements ResultBuilder {
     return partials;
   }
 
-  private void addUnpartitioned(Aggregator aggregator) {
+  private boolean repaysMerge() {
+    long byteCount = Batch.sumBytes(partials);
+    return partials.stream().allMatch(partial -> partial.estimateBytes() < MAX_MERGED_BATCH_BYTES)
+        && (!collectsValues || byteCount < MIN_UNMERGED_BYTES || byteCount < unpartitionedRowCount / MIN_ROWS_PER_MERGED_BYTE);
+  }
+
+  private void addUnpartitioned(Aggregator aggregator, long rowCount) {
     List<Batch> batches = aggregator.buildPartialBatches();
     aggregator.close();
     batches.forEach(batch -> memory.reserveBytes(batch.estimateBytes()));
     synchronized (this) {
       partials.addAll(batches);
       unpartitionedWorkerCount++;
+ unpartitionedRowCount += rowCount;
+ collectsValues = aggregator.hasUnboundedState();
     }
   }
 
@@ -240,7 +253,7 @@ final class GroupResultBuilder implements ResultBuilder {
               && aggregator.getGroupCount() >= PartialMerger.MAX_UNPARTITIONED_GROUPS)) {
         moveGroups().finishRows();
       } else {
-        addUnpartitioned(aggregator);
+        addUnpartitioned(aggregator, rowCount);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.skipline.worker.read;
 
+import org.jspecify.annotations.Nullable;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
@@ -62,22 +63,34 @@ final class ArrayCache implements MemoryHolder, AutoCloseable {
     }
   }
 
-  /** Finds or decodes each of {@code references}. Decoding is charged to {@code taskMemory}. */
-  Lease acquireArrays(List<ReadProtocol.ArrayReference> references, MemoryBudget taskMemory) {
+  /** Returns an array without pinning it; null if it is not cached. */
+  synchronized @Nullable VectorList findArray(String digest) {
+    Entry entry = entries.get(digest);
+    return entry == null ? null : entry.array;
+  }
+
+  /**
+   * Finds or decodes each of {@code references}. Decoding is charged to {@code taskMemory}.
+   *
+   * @param copies by digest, arrays from other nodes, whose decoded bytes are charged already
+   */
+  Lease acquireArrays(List<ReadProtocol.ArrayReference> references, Map<String, VectorList> copies, MemoryBudget taskMemory) {
     Lease lease = new Lease();
-    try {
+try {
       for (ReadProtocol.ArrayReference reference : references) {
-        if (pinEntry(reference.digest(), lease)) {
-          continue;
+        VectorList array = copies.get(reference.digest());
+        if (array == null) {
+          if (pinEntry(reference.digest(), lease)) {
+            continue;
+          }
+          if (reference.content() == null) {
+            lease.missingDigests.add(reference.digest());
+            continue;
+          }
+          taskMemory.reserveBytes(reference.decodedBytes());
+          array = new VectorList(RecordCodec.decode(Vector.class, reference.content().slice()));
         }
-        if (reference.content() == null) {
-          lease.missingDigests.add(reference.digest());
-          continue;
-        }
-        taskMemory.reserveBytes(reference.decodedBytes());
-        VectorList array =
-            new VectorList(RecordCodec.decode(Vector.class, reference.content().slice()));
-        if (addEntry(reference.digest(), array, lease)) {
+if (addEntry(reference.digest(), array, lease)) {
           taskMemory.releaseBytes(reference.decodedBytes());
         } else {
           lease.arrays.put(reference.digest(), array);

@@ -1,5 +1,6 @@
 package dev.skipline.worker.read;
 
+import dev.skipline.rpc.NodeAddress;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -119,8 +120,12 @@ public final class ReadProtocol {
    * A key set or join table column that the expressions of a request name by {@code digest}.
    *
    * @param content the encoded vector, or null if the node is expected to have it
+   * @param source a storage node that has or awaits the array, which is of longs without NULLs
    */
-  public record ArrayReference(String digest, long decodedBytes, @Nullable ByteBuffer content) {}
+  public record ArrayReference(String digest, long decodedBytes, @Nullable ByteBuffer content, @Tag(350) @Nullable NodeAddress source) {
+    /** The feature level from which all nodes accept a {@code source}. */
+    public static final int SOURCE_FEATURE_LEVEL = 5;
+  }
 
   public record ManifestRequest(List<FileId> manifests, Set<Integer> columnIds) {}
 

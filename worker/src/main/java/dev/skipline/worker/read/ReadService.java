@@ -1,5 +1,6 @@
 package dev.skipline.worker.read;
 
+import java.util.Map;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
@@ -41,6 +42,7 @@ public final class ReadService implements AutoCloseable {
   private final RetainedResults heldResults;
   private final ExchangeTasks exchangeTasks;
   private final ArrayCache arrayCache;
+ private final ArrayRelay arrayRelay;
   private final StealService stealService;
 
   /** Creates a service that keeps no samples for a warm-up. */
@@ -77,6 +79,7 @@ public final class ReadService implements AutoCloseable {
     heldResults = new RetainedResults(heldResultTimeout, spillSpace);
     exchangeTasks = new ExchangeTasks(client, heldResults, spillSpace);
     arrayCache = new ArrayCache(server.getNodePool());
+ arrayRelay = new ArrayRelay(server, client, arrayCache);
     stealService = new StealService(server);
     this.scanListener = scanListener;
     loadMeter = new LoadMeter(server.getNodePool().getLimitBytes(), warmUp);
@@ -138,7 +141,17 @@ public final class ReadService implements AutoCloseable {
     if (request.arrays().isEmpty()) {
       return submitScan(request, task);
     }
-    ArrayCache.Lease lease = arrayCache.acquireArrays(request.arrays(), task.getMemory());
+    if (!arrayRelay.needsWait(request.arrays())) {
+      return startScan(request, arrayCache.acquireArrays(request.arrays(), Map.of(), task.getMemory()), task);
+    }
+    CompletableFuture<CompletableFuture<Reply>> started =
+        RpcServer.runBlocking(() -> startScan(request, arrayRelay.acquireArrays(request.arrays(), task), task));
+    CompletableFuture<Reply> reply = started.thenCompose(scan -> scan);
+    var _ = reply.whenComplete((_, _) -> started.thenAccept(scan -> scan.cancel(false)));
+    return reply;
+  }
+
+  private CompletableFuture<Reply> startScan(ReadProtocol.ScanRequest request, ArrayCache.Lease lease, NodeTask task) {
     CompletableFuture<Reply> reply;
     try {
       reply =

@@ -1,5 +1,6 @@
 package dev.skipline.worker.read;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.codec.RecordCodec;
@@ -28,13 +29,12 @@ class ArrayCacheTest {
     return cache.acquireArrays(
         List.of(
             new ArrayReference(
-                digest, keys.estimateBytes(), RecordCodec.encode(Vector.class, keys))),
-        task);
+                digest, keys.estimateBytes(), RecordCodec.encode(Vector.class, keys), null)), Map.of(), task);
   }
 
   private boolean isCached(String digest) {
     try (ArrayCache.Lease lease =
-        cache.acquireArrays(List.of(new ArrayReference(digest, 0, null)), task)) {
+        cache.acquireArrays(List.of(new ArrayReference(digest, 0, null, null)), Map.of(), task)) {
       return lease.getMissingDigests().isEmpty();
     }
   }
