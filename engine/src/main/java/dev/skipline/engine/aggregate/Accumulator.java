@@ -50,6 +50,16 @@ interface Accumulator {
   /** Returns the results of {@code call} for the groups {@code [from, from + count)}. */
   Vector buildResults(AggregateCall call, int from, int count);
 
+  /** Whether {@link #buildRowStates} is implemented. */
+  default boolean hasRowStates() {
+    return false;
+  }
+
+  /** Returns state columns with a group for each row. They may share the arrays of {@code values}. */
+  default List<Vector> buildRowStates(Batch values) {
+    throw new UnsupportedOperationException("the state of one row needs an accumulator");
+  }
+
   static long[] getLongs(Batch batch, int column) {
     return ((LongVector) batch.getColumn(column)).values();
   }

@@ -61,6 +61,27 @@ final class CountAccumulator implements Accumulator {
   }
 
   @Override
+  public boolean hasRowStates() {
+    return true;
+  }
+
+  @Override
+  public List<Vector> buildRowStates(Batch values) {
+    return List.of(countEachRow(values));
+  }
+
+  /** Returns 0 for each row whose value is NULL, and otherwise 1. */
+  static LongVector countEachRow(Batch values) {
+    long[] ones = ScratchArrays.takeUninitializedLongs(values.rowCount());
+    Arrays.fill(ones, 0, values.rowCount(), 1);
+    boolean[] nulls = values.columns().isEmpty() ? null : values.getColumn(0).nulls();
+    for (int row = 0; nulls != null && row < values.rowCount(); row++) {
+      ones[row] = nulls[row] ? 0 : 1;
+    }
+    return new LongVector(values.rowCount(), ones, null);
+  }
+
+  @Override
   public Vector buildResults(AggregateCall call, int from, int count) {
     return buildStates(from, count).getFirst();
   }

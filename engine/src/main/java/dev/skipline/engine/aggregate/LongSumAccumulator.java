@@ -151,6 +151,23 @@ final class LongSumAccumulator implements Accumulator {
         new LongVector(count, highs, null));
   }
 
+  @Override
+  public boolean hasRowStates() {
+    return true;
+  }
+
+  @Override
+  public List<Vector> buildRowStates(Batch values) {
+    int rowCount = values.rowCount();
+    long[] sums = Accumulator.getLongs(values, 0);
+    boolean[] nulls = values.getColumn(0).nulls();
+    if (nulls != null) {
+      sums = ScratchArrays.takeUninitializedLongs(rowCount);
+      DenseKernels.replaceNulls(Accumulator.getLongs(values, 0), nulls, rowCount, 0, sums);
+    }
+    return List.of(CountAccumulator.countEachRow(values), new LongVector(rowCount, sums, null), new LongVector(rowCount, ScratchArrays.takeLongs(rowCount), null));
+  }
+
   /** Returns the counts if {@code word} is 0, and the low words if it is 1. */
   private long[] copyWords(int from, int count, int word) {
     long[] words = ScratchArrays.takeUninitializedLongs(count);

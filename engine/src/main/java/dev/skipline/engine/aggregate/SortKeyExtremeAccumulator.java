@@ -82,6 +82,16 @@ final class SortKeyExtremeAccumulator implements Accumulator {
   }
 
   @Override
+  public boolean hasRowStates() {
+    return true;
+  }
+
+  @Override
+  public List<Vector> buildRowStates(Batch values) {
+    return List.of(values.getColumn(0));
+  }
+
+  @Override
   public Vector buildResults(AggregateCall call, int from, int count) {
     return buildStates(from, count).getFirst();
   }

@@ -19,7 +19,10 @@ public final class CellColumn {
   /** With more entries per row, finding the used ones costs more than it saves. */
   private static final int MAX_ENTRIES_PER_ROW = 32;
 
-  /** The strings of the rows, or else the encoded dictionary, precede the numbers. */
+  /** A dictionary with codes of one byte is written whole if it is small beside the rows. */
+ private static final int MAX_WHOLE_ENTRIES = 1 << Byte.SIZE;
+
+ /** The strings of the rows, or else the encoded dictionary, precede the numbers. */
   final @Nullable TextVector text;
 
   final byte[] dictionary;
@@ -61,8 +64,14 @@ public final class CellColumn {
     if (entries.size() > (long) MAX_ENTRIES_PER_ROW * rowCount) {
       return of(Vectors.selectByCodes(entries, codes));
     }
-    long[] values = codes.values();
-    int[] newCodes = ScratchArrays.takeInts(entries.size());
+    if (entries.size() <= MAX_WHOLE_ENTRIES && entries.nulls() == null) {
+      long byteCount = (long) Character.BYTES * entries.size() + Vectors.countTextBytes(entries);
+      if (byteCount <= Math.min(rowCount / 2, Character.MAX_VALUE)) {
+        IntArrayList allCodes = IntArrayList.wrap(Vectors.createSequence(0, entries.size()));
+        return new CellColumn(new LongVector(rowCount, codes.values(), null), encodeDictionary(entries, allCodes, (int) byteCount), PackedRows.DICTIONARY);
+      }
+    }
+    long[] values = codes.values(); int[] newCodes = ScratchArrays.takeInts(entries.size());
     for (int row = 0; row < rowCount; row++) {
       newCodes[(int) values[row]] = 1;
     }

@@ -1,5 +1,7 @@
 package dev.skipline.engine.radix;
 
+import dev.skipline.engine.vector.Vectors;
+import org.jspecify.annotations.Nullable;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
@@ -12,6 +14,12 @@ import java.util.function.Consumer;
 final class PartitionAggregator implements AutoCloseable {
   /** With fewer rows per group, a hash table costs more than the rows that it removes. */
   private static final double MIN_ROWS_PER_GROUP = 1.15;
+
+  /** The same if rows can be sent as they are, and their keys are single words. */
+  private static final double MIN_ROWS_PER_NARROW_GROUP = 1.35;
+
+  /** Fewer rows of a buffer share a cell with those of the others. */
+  private static final int MIN_PASSED_ROWS = 512;
 
   /** A partition with this many times the rows of another may hold a frequent key. */
   private static final double MAX_SKIPPED_SIZE_RATIO = 1.25;
@@ -27,12 +35,20 @@ final class PartitionAggregator implements AutoCloseable {
   private int skipCount;
 
   private long trialRowCount;
+ private final boolean passesRows;
+ private final double minRowsPerGroup;
 
-  /** Creates an aggregator for the rows that have been added to {@code aggregation} so far. */
-  PartitionAggregator(RadixAggregation aggregation) {
+  /**
+   * Creates an aggregator for the rows that have been added to {@code aggregation} so far.
+   *
+   * @param savesMemory whether the purpose is fewer rows instead of less CPU time
+   */
+  PartitionAggregator(RadixAggregation aggregation, boolean savesMemory) {
     keyWords = aggregation.getKeyWords();
     keyTypes = keyWords.listStoredTypes();
     aggregator = aggregation.createAggregator(keyTypes);
+    passesRows = !savesMemory && aggregator.hasRowStates();
+    minRowsPerGroup = passesRows && keyTypes.stream().allMatch(Vectors::hasSortKeys) ? MIN_ROWS_PER_NARROW_GROUP : MIN_ROWS_PER_GROUP;
   }
 
   /**
@@ -49,11 +65,11 @@ final class PartitionAggregator implements AutoCloseable {
       return;
     }
     boolean skipsTable = skipCount > 0 && rowCount < MAX_SKIPPED_SIZE_RATIO * trialRowCount;
-    readPartition(sources, partition, skipsTable);
+    readPartition(sources, partition, skipsTable, skipsTable && passesRows ? visitor : null);
     if (skipsTable) {
       skipCount--;
     } else {
-      skipCount = rowCount < MIN_ROWS_PER_GROUP * aggregator.getGroupCount() ? SKIPS_PER_TRIAL : 0;
+      skipCount = rowCount < minRowsPerGroup * aggregator.getGroupCount() ? SKIPS_PER_TRIAL : 0;
       trialRowCount = rowCount;
     }
     aggregator.visitPartialBatches(maxBatchRows, visitor);
@@ -61,18 +77,19 @@ final class PartitionAggregator implements AutoCloseable {
 
   /** Returns the final or else the partial batches of a partition, with unique, decoded keys. */
   List<Batch> buildGroups(RadixBuffer source, int partition, boolean isFinal) {
-    readPartition(List.of(source), partition, false);
+    readPartition(List.of(source), partition, false, null);
     List<Batch> batches =
         isFinal ? aggregator.buildFinalBatches() : aggregator.buildPartialBatches();
     return batches.stream().map(keyWords::decodeKeys).toList();
   }
 
-  private void readPartition(List<RadixBuffer> sources, int partition, boolean skipsTable) {
+  /** Rows may bypass the aggregator if there is a {@code visitor} for their partial batches. */
+ private void readPartition(List<RadixBuffer> sources, int partition, boolean skipsTable, @Nullable Consumer<Batch> visitor) {
     aggregator.clearGroups();
     aggregator.allowDuplicateKeys(skipsTable);
     for (RadixBuffer source : sources) {
       source.getStates().readPartition(partition, buffers, this::mergeStates);
-      source.getRows().readPartition(partition, buffers, this::addRows);
+      source.getRows().readPartition(partition, buffers, rows -> addRows(rows, visitor));
     }
   }
 
@@ -81,12 +98,17 @@ final class PartitionAggregator implements AutoCloseable {
     aggregator.mergePartial(keyWords.convertKeys(states, keyTypes));
   }
 
-  private void addRows(Batch rows) {
+  private void addRows(Batch rows, @Nullable Consumer<Batch> visitor) {
     Cancellation.checkCurrent();
-    aggregator.addInput(keyWords.convertKeys(rows, keyTypes)::getColumn, rows.rowCount());
+    Batch input = keyWords.convertKeys(rows, keyTypes);
+    if (visitor != null && rows.rowCount() >= MIN_PASSED_ROWS) {
+      visitor.accept(aggregator.buildRowPartials(input::getColumn, rows.rowCount()));
+    } else {
+      aggregator.addInput(input::getColumn, rows.rowCount());
+    }
   }
 
-  @Override
+@Override
   public void close() {
     aggregator.close();
   }

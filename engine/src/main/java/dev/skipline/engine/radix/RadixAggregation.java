@@ -33,7 +33,10 @@ public final class RadixAggregation implements AutoCloseable {
 
   private static final int BATCH_BYTES = 256 << 10;
 
-  /** A thread with a smaller buffer leaves the partitions to the others. */
+  /** A cell of fixed-width states with this size is not worth copying into a larger batch. */
+ private static final int MIN_SOLE_CELL_BYTES = 8 << 10;
+
+ /** A thread with a smaller buffer leaves the partitions to the others. */
   private static final long MIN_SHARED_BYTES = 4 << 20;
 
   /** The other threads have at most one chunk left, unless they wait for a disk or a core. */
@@ -143,7 +146,7 @@ public final class RadixAggregation implements AutoCloseable {
 
   private void aggregatePartitions(Round started) {
     List<PackedRows> cells = new ArrayList<>();
-    try (PartitionAggregator aggregator = new PartitionAggregator(this)) {
+    try (PartitionAggregator aggregator = new PartitionAggregator(this, false)) {
       while (true) {
         int partition = started.nextPartition.getAndIncrement();
         if (partition >= PackedRows.PARTITION_COUNT) {
@@ -154,7 +157,12 @@ public final class RadixAggregation implements AutoCloseable {
             partition,
             cellRows,
             partial -> {
-              cells.add(packCell(partition, partial, compactsText));
+              PackedRows cell = packCell(partition, partial, compactsText);
+              if (cellRows == CELL_ROWS && cell.getByteCount() >= MIN_SOLE_CELL_BYTES) {
+                addResult(cell.batch());
+                return;
+              }
+              cells.add(cell);
               if (PackedRows.sumBytes(cells) >= BATCH_BYTES) {
                 drainCells(cells);
               }
@@ -173,8 +181,10 @@ public final class RadixAggregation implements AutoCloseable {
   }
 
   private void drainCells(List<PackedRows> cells) {
-    Batch packed = PackedRows.concatenateCells(cells);
-    cells.clear();
+    addResult(PackedRows.concatenateCells(cells));
+ cells.clear(); }
+
+ private void addResult(Batch packed) {
     budget.reserveBytes(packed.estimateBytes());
     synchronized (this) {
       results.add(packed);
@@ -195,7 +205,7 @@ public final class RadixAggregation implements AutoCloseable {
    * buffer, one partition at a time. Closing the cursor closes this aggregation.
    */
   public BatchCursor openGroups(RadixBuffer buffer, boolean isFinal) {
-    PartitionAggregator aggregator = new PartitionAggregator(this);
+    PartitionAggregator aggregator = new PartitionAggregator(this, false);
     Queue<Batch> batches = new ArrayDeque<>();
     return new BatchCursor() {
       private int nextPartition;

@@ -93,7 +93,7 @@ public final class RadixBuffer implements AutoCloseable {
     if (byteCount < sampleBytes && !isMemoryScarce) {
       return;
     }
-    try (PartitionAggregator aggregator = new PartitionAggregator(aggregation)) {
+    try (PartitionAggregator aggregator = new PartitionAggregator(aggregation, true)) {
       long stateBytes = estimateStateBytes(aggregator);
       if (byteCount >= (isMemoryScarce ? 2 : MIN_SHRINK_RATIO) * stateBytes) {
         compactRows(aggregator);
