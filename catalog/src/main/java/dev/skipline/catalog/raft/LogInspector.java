@@ -32,10 +32,9 @@ record LogInspector(RaftLog log, CatalogStateMachine stateMachine) {
       return true;
     }
     for (long index = appliedIndex + 1; index <= lastIndex; index++) {
-      LogEntryProto logEntry = findEntry(index);
-      if (logEntry != null && logEntry.hasStateMachineLogEntry()) {
-        byte[] content = logEntry.getStateMachineLogEntry().getLogData().toByteArray();
-        CatalogEntry entry = CatalogCodec.decodeRecord(LogRecord.class, content).entry();
+      LogRecord record = findRecord(index);
+      if (record != null) {
+        CatalogEntry entry = record.entry();
         // A record without an entry is part of a restored state.
         if (entry == null || entry.command() instanceof CatalogCommand.RegisterNode) {
           return true;
@@ -43,6 +42,21 @@ record LogInspector(RaftLog log, CatalogStateMachine stateMachine) {
       }
     }
     return false;
+  }
+
+  /** Returns null unless the log has a command at {@code index}. */
+  @Nullable String findRequestId(long index) {
+    LogRecord record = findRecord(index);
+    CatalogEntry entry = record == null ? null : record.entry();
+    return entry == null ? null : entry.requestId();
+  }
+
+  private @Nullable LogRecord findRecord(long index) {
+    LogEntryProto logEntry = findEntry(index);
+    return logEntry == null || !logEntry.hasStateMachineLogEntry()
+        ? null
+        : CatalogCodec.decodeRecord(
+            LogRecord.class, logEntry.getStateMachineLogEntry().getLogData().toByteArray());
   }
 
   /** Ends with the snapshot that replaces the purged entries. */

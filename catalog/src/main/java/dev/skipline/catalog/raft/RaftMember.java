@@ -203,19 +203,28 @@ public final class RaftMember implements AutoCloseable {
    * log that may have lost entries proves nothing. It may wait for the log's lock.
    */
   public boolean endsWithState(StateIdentity identity) {
-    // In this order, the state includes every entry that the log had when the call began.
-    if (!isCaughtUp()
-        || transport.getMarkedPosition().get() == LeaderLog.UNVERIFIED
-        || getLastEntry().getIndex() > stateMachine.getLastAppliedTermIndex().getIndex()) {
+    if (!isCaughtUp() || transport.getMarkedPosition().get() == LeaderLog.UNVERIFIED) {
       return false;
     }
+    // In this order, every entry that the log had when the call began is applied or counted.
+    long lastIndex = getLastEntry().getIndex();
+    long unappliedCount =
+        Math.max(0, lastIndex - stateMachine.getLastAppliedTermIndex().getIndex());
     CatalogState state = getAppliedLog().state();
     List<List<NodeAddress>> voterSets = getVoterSets();
-    return logId.equals(identity.logId())
-        && voterSets.size() == 1
-        && Set.copyOf(voterSets.getFirst()).equals(Set.copyOf(identity.voters()))
-        && state.position() == identity.position()
-        && state.getRequestId(state.position()).equals(identity.requestId());
+    if (!logId.equals(identity.logId())
+        || voterSets.size() != 1
+        || !Set.copyOf(voterSets.getFirst()).equals(Set.copyOf(identity.voters()))
+        || state.position() + unappliedCount != identity.position()) {
+      return false;
+    }
+    // A follower applies an entry only at the next heartbeat, often after a broker has read it.
+    return identity
+        .requestId()
+        .equals(
+            unappliedCount == 0
+                ? state.getRequestId(state.position())
+                : new LogInspector(division.getRaftLog(), stateMachine).findRequestId(lastIndex));
   }
 
   public AppliedLog getAppliedLog() {
