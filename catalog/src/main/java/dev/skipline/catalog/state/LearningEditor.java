@@ -120,8 +120,11 @@ final class LearningEditor {
           schema.hasColumns(Expressions.collectColumns(rollup.keys(), rollup.aggregates()));
       case Projection.Index index -> {
         Set<Integer> columnIds = oldSchema.collectStoredColumnIds(index);
-        yield columnIds.equals(schema.collectStoredColumnIds(index))
-            && schema.columns().stream().map(Column::id).toList().containsAll(index.keyColumnIds())
+        yield oldSchema.listLocatorColumnIds().equals(schema.listLocatorColumnIds())
+            && schema.columns().stream()
+                .map(Column::id)
+                .toList()
+                .containsAll(index.collectColumnIds())
             && schema.hasColumns(
                 oldSchema.columns().stream()
                     .filter(column -> columnIds.contains(column.id()))

@@ -79,6 +79,7 @@ final class Advisor {
   private final TableSampler sampler;
   private final WorkloadLog log;
   private final Benefits benefits;
+  private final IndexForecast indexForecast = new IndexForecast(System::nanoTime);
 
   /** When the next search may start, depending on the growth of {@code loggedNanos}. */
   private record Pause(long minEndNanos, long maxEndNanos, double loggedNanos) {}
@@ -196,6 +197,10 @@ final class Advisor {
                     table.schema().id(), learned.withProjection(current))));
         return true;
       }
+      if (IndexSelector.isSuperseded(table, learned)) {
+        applyDrop(table, learned, "superseded");
+        return true;
+      }
       boolean isUseless =
           learned.projection() instanceof Projection.Rollup
               && footprint.getGroupShare() > USELESS_GROUP_SHARE;
@@ -290,7 +295,16 @@ final class Advisor {
               computeCapacity(footprints, budgetBytes));
       List<Candidate> candidates = new ArrayList<>(rollups.candidates());
       candidates.addAll(
-          new IndexSelector(table, appraiser, sampleExpressions).selectIndexes(usages));
+          new IndexSelector(
+                  table,
+                  appraiser,
+                  sampleExpressions,
+                  budgetBytes,
+                  benefits::getSavedNanos,
+                  (index, queryCount) ->
+                      indexForecast.predictFactor(
+                          index, queryCount, state.learning().halfLifeMillis()))
+              .selectIndexes(usages));
       return new RollupSelector.Selection(
           candidates, rollups.savedNanosById(), rollups.redundant());
     }
@@ -324,7 +338,9 @@ final class Advisor {
 
   private static boolean isAtLeastAsLarge(Template template, Template other) {
     if (!(template instanceof GroupTemplate first && other instanceof GroupTemplate second)) {
-      return template.equals(other);
+      return template instanceof LookupTemplate wider
+          && other instanceof LookupTemplate narrower
+          && wider.coversTemplate(narrower);
     }
     return first.tableId() == second.tableId()
         && first.bucketMicros() <= second.bucketMicros()
@@ -435,8 +451,7 @@ final class Advisor {
       case GroupTemplate rollup ->
           Projection.Rollup.create(
               "", rollup.listRollupKeys(schema), rollup.aggregates(), "", null);
-      case LookupTemplate lookup ->
-          new Projection.Index(0, "", false, List.of(lookup.key().column()), List.of());
+      case LookupTemplate lookup -> lookup.createIndex();
     };
   }
 

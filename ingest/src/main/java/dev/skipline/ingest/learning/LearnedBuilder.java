@@ -20,6 +20,7 @@ import dev.skipline.ingest.rewrite.Compactor;
 import dev.skipline.planner.access.LoadCoverage;
 import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.Template;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -248,16 +249,19 @@ final class LearnedBuilder {
         Template.of(table.schema(), learned.projection()) instanceof GroupTemplate template
             ? LearningCosts.estimateBuildNanos(
                 template, (double) footprint.rowCount() / Math.max(1, footprint.coveredRowCount()))
-            : LearningCosts.INDEX_BUILD_NANOS;
+            : IndexCosts.estimateBuildNanos(
+                LookupTemplate.of(table.schema(), table.getIndex(learned.id())));
     double predictedNanos = Math.max(rowNanos, benefits.predictBuildNanos(learned));
     AgeClasses ages = new AgeClasses(table);
     Set<Long> reservedLoads = state.collectReservedLoads();
+    List<LearnedProjection> widerIndexes = IndexSelector.listWiderIndexes(table, learned);
     List<Task> tasks = new ArrayList<>();
     LoadCoverage.of(table, learned.id())
         .missingLoadsByDay()
         .forEach((day, loadNumbers) -> {
           // The removal of a reserved load would discard the new part.
           if (isExpected(learned, ages, day)
+              && widerIndexes.stream().noneMatch(wider -> isExpected(wider, ages, day))
               && !isRunning(new Target(learned.id(), day))
               && Collections.disjoint(loadNumbers, reservedLoads)) {
             List<Part> sources =

@@ -7,7 +7,6 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.planner.access.Coarsening;
 import dev.skipline.planner.access.workload.GroupTemplate;
-import dev.skipline.planner.access.workload.LookupTemplate;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -23,8 +22,6 @@ final class LearningCosts {
 
   /** An analyst refines one question up to this many times, and then nobody repeats it. */
   static final int MAX_SESSION_QUERY_COUNT = 16;
-
-  static final double INDEX_BUILD_NANOS = 400;
 
   /** What a cheap expression takes per row in the small blocks of a sample. */
   static final double SAMPLE_OVERHEAD_NANOS = 100;
@@ -145,11 +142,6 @@ final class LearningCosts {
             : AggregateStates.getStateTypes(call).stream()
                 .mapToDouble(LearningCosts::estimateValueBytes)
                 .sum());
-  }
-
-  /** An index also stores the time, the cluster key and the load number. */
-  static double estimateBytes(LookupTemplate template) {
-    return 6 + estimateValueBytes(template.key().type()) / 2;
   }
 
   private static double estimateValueBytes(DataType type) {
