@@ -24,7 +24,8 @@ public final class NodeTask implements AutoCloseable {
     this.query = query;
     this.context = context;
     this.memory = memory;
-    account = new ResourceAccount(context.workloadGroup());
+    account =
+        new ResourceAccount(context.workloadGroup(), context.usedNanos(), context.expectedNanos());
   }
 
   /** Returns {@link TaskContext#queryId}. */

@@ -1,26 +1,25 @@
 package dev.skipline.broker.admission;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.skipline.broker.admission.OverloadDetector.Statement;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.task.TaskUsage;
 import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToDoubleFunction;
 
-/** One broker's admission of work by its estimated cost. Thread-safe. */
+/**
+ * One broker's admission of work. No statement waits here for cores or disks, which the storage
+ * nodes schedule. While one of these is saturated, the statements that would wait for it in vain
+ * are refused. Thread-safe.
+ */
 public final class Admission {
-  private static final long POLL_MILLIS = 100;
-
-  /** The new statements per core, waiting for this broker's CPU, at which it is overloaded. */
-  private static final int MAX_WAITING_STATEMENTS_PER_CORE = 8;
+  /** Below this share of busy cores or disks, a wait is due to single nodes and refuses nothing. */
+  private static final double SATURATED_SHARE = 0.85;
 
   /** What the storage nodes report. */
   public interface LoadSource {
@@ -32,135 +31,147 @@ public final class Admission {
   }
 
   private final LoadSource source;
-  private final CpuScheduler scheduler;
-  private final Map<AdmissionClass, AdmissionQueue> queues = new EnumMap<>(AdmissionClass.class);
-  private final Multiset<QueryContext> permitHolders = HashMultiset.create();
+  private final BrokerOverload brokerOverload;
+  private final MemoryAdmission memory = new MemoryAdmission();
+  private final Resource cpu = new Resource("CPU", ClusterLoad::busyCpuShare);
+  private final Resource disk = new Resource("disk", ClusterLoad::busyDiskShare);
 
-  /** When this broker's own CPU last had no backlog, and when it last caused a refusal. */
-  private volatile long noBacklogNanos = System.nanoTime();
+  /** Counts the open permits. */
+  private final Multiset<WorkloadGroup> runningGroups = ConcurrentHashMultiset.create();
 
-  private volatile long refusalNanos = noBacklogNanos - TimeUnit.HOURS.toNanos(1);
-  private volatile long checkNanos = noBacklogNanos;
+  /** The overload of the cores or of the disks. */
+  private final class Resource {
+    private final String name;
+    private final ToDoubleFunction<ClusterLoad> busyShare;
+    private final OverloadDetector detector = new OverloadDetector();
+
+    Resource(String name, ToDoubleFunction<ClusterLoad> busyShare) {
+      this.name = name;
+      this.busyShare = busyShare;
+    }
+
+    private boolean isSaturated() {
+      source.refreshLoad();
+      return busyShare.applyAsDouble(source.getLoad()) >= SATURATED_SHARE;
+    }
+
+    /** A statement that has done most of its known work may finish. */
+    void checkArrival(QueryContext context, Statement statement) {
+      double cutoffNanos;
+      synchronized (this) {
+        cutoffNanos = detector.getCutoffNanos(statement.group(), statement.arrivalNanos());
+      }
+      boolean isTooLarge =
+          statement.sizeNanos() >= cutoffNanos && statement.sizeNanos() > 2 * statement.usedNanos();
+      if ((isTooLarge || missesDeadline(context, statement))
+          && !context.hasReturnedRows()
+          && isSaturated()) {
+        throw createOverloadError(statement);
+      }
+    }
+
+    void recordWait(QueryContext context, Statement statement, long waitNanos) {
+      if (!isSaturated()) {
+        return;
+      }
+      boolean isSole = runningGroups.count(statement.group()) <= 1;
+      boolean isRefused;
+      synchronized (this) {
+        isRefused = detector.recordWait(statement, isSole, waitNanos, System.nanoTime());
+      }
+      if ((isRefused || missesDeadline(context, statement)) && !context.hasReturnedRows()) {
+        context.cancel(createOverloadError(statement));
+      }
+    }
+
+    private SqlException createOverloadError(Statement statement) {
+      return SqlException.of(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the cluster is overloaded, and has no %s time for a statement that needs its storage nodes for %.1f ms or more; retry later",
+          name,
+          statement.sizeNanos() / 1e6);
+    }
+  }
 
   public Admission(LoadSource source, CpuScheduler scheduler) {
     this.source = source;
-    this.scheduler = scheduler;
-    for (AdmissionClass admissionClass : AdmissionClass.values()) {
-      queues.put(admissionClass, new AdmissionQueue(admissionClass, System.nanoTime()));
-    }
+    brokerOverload = new BrokerOverload(scheduler);
   }
 
-  /**
-   * Refuses a statement before it is planned, if even the cheapest scans of its workload group are
-   * being refused or this broker's CPU cannot keep up with the group.
-   */
+  /** Returns whether it would time out even if it had the nodes to itself, with a margin. */
+  private static boolean missesDeadline(QueryContext context, Statement statement) {
+    return (statement.sizeNanos() - statement.usedNanos()) / 1e6
+        > 2.0 * context.getRemainingMillis() + OverloadDetector.MIN_WAIT_LIMIT_NANOS / 1e6;
+  }
+
+  /** Refuses a statement before its first scan is planned, if this broker's CPU is overloaded. */
   public void checkAdmission(QueryContext context) {
-    if (isContinuation(context)) {
-      return;
-    }
-    WorkloadGroup group = context.getAccount().getGroup();
-    long nowNanos = System.nanoTime();
-    checkBrokerLoad(group, nowNanos);
-    synchronized (this) {
-      getQueue(AdmissionClass.SHORT_CPU).checkAdmission(group, 0, Long.MAX_VALUE, nowNanos);
+    if (context.getStatistics().getCount(Counter.SCANS) == 0) {
+      brokerOverload.checkLoad(context.getAccount().getGroup(), System.nanoTime());
     }
   }
 
-  private void checkBrokerLoad(WorkloadGroup group, long nowNanos) {
-    long toleranceNanos = AdmissionClass.SHORT_CPU.burstToleranceNanos;
-    int coreCount = scheduler.getCoreCount();
-    int waitingCount = scheduler.countNewRequests();
-    boolean hasBacklog = waitingCount >= MAX_WAITING_STATEMENTS_PER_CORE * coreCount;
-    if (!hasBacklog || nowNanos - checkNanos > toleranceNanos) {
-      noBacklogNanos = nowNanos;
-    }
-    checkNanos = nowNanos;
-    if (hasBacklog
-        && (nowNanos - noBacklogNanos > toleranceNanos || nowNanos - refusalNanos < toleranceNanos)
-        && scheduler.countNewRequests(group) >= 2 * coreCount) {
-      refusalNanos = nowNanos;
-      throw SqlException.of(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "the broker is overloaded (%d new statements wait for its CPU); retry later",
-          waitingCount);
-    }
-  }
-
-  /** Returns whether the statement has scanned, so that a refusal would waste work. */
-  public static boolean isContinuation(QueryContext context) {
-    return context.getStatistics().getCount(Counter.SCANS) > 0;
-  }
-
-  /** Returns the number of scans and stages that wait for a permit. */
-  public synchronized int countWaiters() {
-    return queues.values().stream().mapToInt(AdmissionQueue::countWaiters).sum();
-  }
-
-  private AdmissionQueue getQueue(AdmissionClass admissionClass) {
-    return requireNonNull(queues.get(admissionClass));
+  /** Returns the number of scans and stages that wait for memory. */
+  public int countWaiters() {
+    return memory.countWaiters();
   }
 
   /** Returns whether a statement needs a permit for {@code byteCount} of intermediate results. */
   public boolean isLargeState(long byteCount) {
-    return AdmissionClass.isLargeState(byteCount, source.getLoad());
+    return MemoryAdmission.isLargeState(byteCount, source.getLoad());
   }
 
-  /** Waits until the work may start, or throws INSUFFICIENT_RESOURCES. */
+  /**
+   * Waits until the work has its memory, or throws INSUFFICIENT_RESOURCES. Under overload, the
+   * statement may also be canceled with that error later, until it has returned rows.
+   */
   public Permit acquirePermit(QueryContext context, WorkCost cost) {
-    return acquirePermit(context, cost, isContinuation(context));
+    WorkloadGroup group = context.getAccount().getGroup();
+    long expectedNanos = context.getUsedNanos() + cost.cpuNanos();
+    long nowNanos = System.nanoTime();
+    cpu.checkArrival(context, describeCpu(context, expectedNanos, nowNanos));
+    disk.checkArrival(context, new Statement(group, cost.diskNanos(), 0, nowNanos));
+    Permit memoryPermit = memory.acquirePermit(context, cost, source.getLoad());
+    long arrivalNanos = System.nanoTime();
+    context.setExpectedNanos(expectedNanos);
+    context.setUsageListener(
+        usage -> recordUsage(context, expectedNanos, cost.diskNanos(), arrivalNanos, usage));
+    runningGroups.add(group);
+    return Permit.of(() -> {
+      runningGroups.remove(group);
+      context.setExpectedNanos(0);
+      memoryPermit.close();
+    });
   }
 
-  /** A continuation goes first, and overload does not refuse it. */
-  public Permit acquirePermit(QueryContext context, WorkCost cost, boolean isContinuation) {
+  private Statement describeCpu(QueryContext context, long expectedNanos, long arrivalNanos) {
     ClusterLoad cluster = source.getLoad();
-    AdmissionClass admissionClass = AdmissionClass.classifyWork(cost, cluster);
-    AdmissionQueue queue = getQueue(admissionClass);
-    AdmissionQueue.Ticket ticket =
-        new AdmissionQueue.Ticket(
-            context.getAccount().getGroup(),
-            admissionClass.computeCharge(cost, cluster),
-            isContinuation);
-    long remainingNanos = TimeUnit.MILLISECONDS.toNanos(context.getRemainingMillis());
-    long startNanos = System.nanoTime();
-    synchronized (this) {
-      queue.adjustWindow(cluster, startNanos);
-      queue.addTicket(ticket, remainingNanos, permitHolders.contains(context), startNanos);
-      permitHolders.add(context);
-    }
-    AtomicBoolean isClosed = new AtomicBoolean();
-    Permit permit =
-        () -> {
-          if (isClosed.compareAndSet(false, true)) {
-            synchronized (this) {
-              permitHolders.remove(context);
-              queue.removeTicket(ticket, System.nanoTime());
-            }
-          }
-        };
-    if (!ticket.admission.isDone()) {
-      try {
-        awaitAdmission(queue, ticket, context, startNanos);
-      } catch (RuntimeException | Error failure) {
-        permit.close();
-        throw failure;
-      } finally {
-        context.getStatistics().addCount(Counter.QUEUED_NANOS, System.nanoTime() - startNanos);
-      }
-    }
-    return permit;
+    int coresPerNode = Math.ceilDiv(cluster.coreCount(), cluster.nodeCount());
+    long usedNanos = context.getUsedNanos();
+    return new Statement(
+        context.getAccount().getGroup(),
+        Math.max(expectedNanos, usedNanos) / coresPerNode,
+        usedNanos / coresPerNode,
+        arrivalNanos);
   }
 
-  private void awaitAdmission(
-      AdmissionQueue queue, AdmissionQueue.Ticket ticket, QueryContext context, long startNanos) {
-    do {
-      source.refreshLoad();
-      ClusterLoad cluster = source.getLoad();
-      synchronized (this) {
-        long nowNanos = System.nanoTime();
-        queue.adjustWindow(cluster, nowNanos);
-        queue.checkWait(ticket, nowNanos - startNanos, nowNanos);
-      }
-    } while (!context.awaitResult(
-        ticket.admission.copy().completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS)));
+  private void recordUsage(
+      QueryContext context,
+      long expectedNanos,
+      long diskNanos,
+      long arrivalNanos,
+      TaskUsage usage) {
+    if (usage.cpuWaitNanos() > OverloadDetector.MIN_WAIT_LIMIT_NANOS) {
+      long sizeNanos = Math.max(expectedNanos, usage.cpuNanos());
+      cpu.recordWait(context, describeCpu(context, sizeNanos, arrivalNanos), usage.cpuWaitNanos());
+    }
+    if (usage.diskWaitNanos() > OverloadDetector.MIN_WAIT_LIMIT_NANOS) {
+      long sizeNanos = Math.max(diskNanos, usage.diskNanos());
+      WorkloadGroup group = context.getAccount().getGroup();
+      disk.recordWait(
+          context,
+          new Statement(group, sizeNanos, usage.diskNanos(), arrivalNanos),
+          usage.diskWaitNanos());
+    }
   }
 }

@@ -1,17 +1,11 @@
 package dev.skipline.broker.admission;
 
 /**
- * The capacity of the healthy storage nodes, and the load that requests meet on them.
+ * The capacity and load of the reachable storage nodes.
  *
  * @param memoryBytes the query memory of all nodes
- * @param cpuLoad running and waiting tasks per core; at 1, no core is idle
- * @param diskLoad the same for disks
- * @param cpuUtilization the CPU time of the processes over their cores
+ * @param busyCpuShare the share of their cores that is in use, from 0 to 1
+ * @param busyDiskShare the same for their disks
  */
 public record ClusterLoad(
-    int nodeCount,
-    int coreCount,
-    long memoryBytes,
-    double cpuLoad,
-    double diskLoad,
-    double cpuUtilization) {}
+    int nodeCount, int coreCount, long memoryBytes, double busyCpuShare, double busyDiskShare) {}

@@ -1,2 +1,5 @@
-/** Decides when a statement's work may start on the storage nodes; see journal/admission.md. */
+/**
+ * Refuses statements under overload, and bounds the memory that they take on the storage nodes; see
+ * journal/admission.md.
+ */
 package dev.skipline.broker.admission;

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * computes the entries that they lack.
  */
 final class CachedPartials {
+  /** A read waits for the entries of another that has at most so many times its rows. */
+  private static final int MAX_AWAITED_READ_RATIO = 2;
+
   private final PartScanner scanner;
   private final QueryContext context;
   private final ResultCache cache;
@@ -100,11 +103,12 @@ final class CachedPartials {
               size,
               key -> cache.hasEntry(key) || shared.hasValue(key));
     }
+    long rowCount = PartRead.sumRows(reads);
     List<ResultCache.Entry> entries = new ArrayList<>(units.size());
     try {
       List<EntryBuilder> builders = new ArrayList<>();
       for (CacheUnit unit : units) {
-        entries.add(cache.acquireEntry(unit.key()));
+        entries.add(cache.acquireEntry(unit.key(), rowCount));
         if (entries.getLast().isOwned()) {
           builders.add(new EntryBuilder(unit, entries.getLast()));
         }
@@ -116,8 +120,13 @@ final class CachedPartials {
       entries.forEach(entry -> entry.abandon(context));
     }
     for (int i = 0; i < units.size() && !receiver.hasStopped(); i++) {
-      List<Batch> partials =
-          entries.get(i).isOwned() ? List.of() : entries.get(i).awaitResult(context);
+      ResultCache.Entry entry = entries.get(i);
+      // Nodes serve a much larger scan last, and under overload not at all.
+      if (entry.hasLargerOwner(MAX_AWAITED_READ_RATIO * rowCount)) {
+        uncached.addAll(units.get(i).reads());
+        continue;
+      }
+      List<Batch> partials = entry.isOwned() ? List.of() : entry.awaitResult(context);
       if (partials == null) {
         uncached.addAll(units.get(i).reads());
       } else {

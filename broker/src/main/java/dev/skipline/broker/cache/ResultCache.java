@@ -22,6 +22,7 @@ import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.LookupPolicy;
+import dev.skipline.planner.database.ElapsedTime.Wait;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.TableQuery;
@@ -93,6 +94,15 @@ public final class ResultCache {
    * @param byteCount the memory that the entry keeps alive
    */
   private record Outcome(@Nullable List<Batch> batches, long byteCount, boolean isOwnerCanceled) {}
+
+  /** The outcome of an owner that reads {@code rowCount} rows for all its entries. */
+  private static final class PendingOutcome extends CompletableFuture<Outcome> {
+    final long rowCount;
+
+    PendingOutcome(long rowCount) {
+      this.rowCount = rowCount;
+    }
+  }
 
   private final AsyncCache<Key, Outcome> entries;
   private final long capacityBytes;
@@ -188,7 +198,12 @@ public final class ResultCache {
 
   /** Returns the entry of {@code key}. The caller becomes its owner if there was none. */
   Entry acquireEntry(Key key) {
-    CompletableFuture<Outcome> created = new CompletableFuture<>();
+    return acquireEntry(key, 0);
+  }
+
+  /** {@code rowCount} is the size of the whole read that the entry is a part of. */
+  Entry acquireEntry(Key key, long rowCount) {
+    CompletableFuture<Outcome> created = new PendingOutcome(rowCount);
     CompletableFuture<Outcome> existing = entries.asMap().putIfAbsent(key, created);
     return new Entry(key, existing == null ? created : existing, existing == null);
   }
@@ -200,7 +215,7 @@ public final class ResultCache {
   Entry awaitEntry(Key key, QueryContext context) {
     while (true) {
       Entry entry = acquireEntry(key);
-      if (entry.owned || !context.awaitResult(entry.result).isOwnerCanceled) {
+      if (entry.owned || !context.awaitResult(entry.result, Wait.SHARED_RESULT).isOwnerCanceled) {
         return entry;
       }
     }
@@ -222,9 +237,16 @@ public final class ResultCache {
       return owned;
     }
 
+    /** Returns whether its owner still works on a read of more than {@code rowCount} rows. */
+    boolean hasLargerOwner(long rowCount) {
+      return !result.isDone()
+          && result instanceof PendingOutcome pending
+          && pending.rowCount > rowCount;
+    }
+
     /** Waits for the owner. Returns null if it failed, was cancelled or had too large a result. */
     @Nullable List<Batch> awaitResult(QueryContext context) {
-      List<Batch> batches = context.awaitResult(result).batches;
+      List<Batch> batches = context.awaitResult(result, Wait.SHARED_RESULT).batches;
       if (batches != null) {
         context.getStatistics().addCount(QueryStatistics.Counter.CACHE_HITS, 1);
       }

@@ -44,7 +44,7 @@ public final class CopyToResult implements StatementResult.CopyOut {
             Lists.transform(columns, Column::type),
             new TextFormat(statement.getSettings().getTimeZone()));
     needsEncoding = new boolean[columns.size()];
-    cursor = statement.attachCursor(query.openCursor());
+    cursor = statement.attachCursor(statement.limitRows(query.openCursor()));
     forceQuoted = new boolean[columns.size()];
     mayHoldFormula = new boolean[columns.size()];
     for (int column = 0; column < forceQuoted.length; column++) {

@@ -34,7 +34,8 @@ public final class ParquetCopyResult implements StatementResult.CopyOut {
     export =
         new ParquetExport(
             columns,
-            new OutputCursor(query.openCursor(), new MemoryReservation(memory)),
+            new OutputCursor(
+                statement.limitRows(query.openCursor()), new MemoryReservation(memory)),
             memory,
             spillSpace);
     statement.attachResult(export::close);

@@ -6,6 +6,7 @@ import dev.skipline.broker.settings.SettingValues;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.schema.WorkloadSettings.Limit;
 import dev.skipline.core.schema.WorkloadSettings.Owner;
 import dev.skipline.sql.SqlStatement;
@@ -30,7 +31,7 @@ record DefineWorkloadGroupTask(SqlStatement.DefineWorkloadGroup statement)
       throw SqlException.of(
           SqlState.RESERVED_NAME, "workload group name \"%s\" must not contain a colon", name);
     }
-    Map<Limit, Integer> limits = new EnumMap<>(Limit.class);
+    Map<Limit, Long> limits = new EnumMap<>(Limit.class);
     statement
         .options()
         .forEach((option, value) -> {
@@ -46,12 +47,18 @@ record DefineWorkloadGroupTask(SqlStatement.DefineWorkloadGroup statement)
             case "max_statement_timeout" ->
                 limits.put(
                     Limit.MAX_STATEMENT_TIMEOUT,
-                    Ints.saturatedCast(
-                        SettingValues.parseMillis(Setting.STATEMENT_TIMEOUT.parseValue(value))));
+                    (long)
+                        Ints.saturatedCast(
+                            SettingValues.parseMillis(
+                                Setting.STATEMENT_TIMEOUT.parseValue(value))));
+            case "max_rows_read" ->
+                limits.put(Limit.MAX_ROWS_READ, parseRowLimit(option, value, context));
+            case "max_rows_returned" ->
+                limits.put(Limit.MAX_ROWS_RETURNED, parseRowLimit(option, value, context));
             default ->
                 throw SqlException.of(
                     SqlState.INVALID_PARAMETER_VALUE,
-                    "unknown option \"%s\"; a workload group has weight, memory_percent, connection_limit and max_statement_timeout",
+                    "unknown option \"%s\"; a workload group has weight, memory_percent, connection_limit, max_statement_timeout, max_rows_read and max_rows_returned",
                     option);
           }
         });
@@ -61,5 +68,15 @@ record DefineWorkloadGroupTask(SqlStatement.DefineWorkloadGroup statement)
         statement.isNew()
             ? List.of(new SchemaChange.CreateWorkloadGroup(name), alter)
             : List.of(alter));
+  }
+
+  private static long parseRowLimit(String option, String value, DefinitionContext context) {
+    if (context.processor().getSnapshot().getFeatureLevel()
+        < WorkloadSettings.ROW_LIMIT_FEATURE_LEVEL) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED, "%s needs `skipline admin finalize-upgrade`", option);
+    }
+    return WorkloadDefinitions.parseInteger(
+        option, value, WorkloadSettings.UNLIMITED, Long.MAX_VALUE);
   }
 }

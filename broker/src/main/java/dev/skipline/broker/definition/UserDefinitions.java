@@ -53,7 +53,7 @@ final class UserDefinitions {
       SchemaChange change, String userName, SqlStatement.UserOptions options) {
     List<SchemaChange> changes = new ArrayList<>(List.of(change));
     if (options.connectionLimit() != null) {
-      Map<Limit, Integer> limits =
+      Map<Limit, Long> limits =
           Map.of(Limit.CONNECTION_LIMIT, WorkloadDefinitions.parseLimit(options.connectionLimit()));
       changes.add(new SchemaChange.AlterProfile(Owner.USER, userName, limits, Map.of(), List.of()));
     }

@@ -2,7 +2,7 @@ package dev.skipline.broker.definition;
 
 import static dev.skipline.broker.pgcatalog.ComputedTable.createRow;
 
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -18,12 +18,12 @@ public final class WorkloadDefinitions {
 
   private WorkloadDefinitions() {}
 
-  static int parseLimit(String value) {
+  static long parseLimit(String value) {
     return parseInteger("a connection limit", value, WorkloadSettings.UNLIMITED, Integer.MAX_VALUE);
   }
 
-  static int parseInteger(String name, String text, int minimum, int maximum) {
-    Integer value = Ints.tryParse(text);
+  static long parseInteger(String name, String text, long minimum, long maximum) {
+    Long value = Longs.tryParse(text);
     if (value == null || value < minimum || value > maximum) {
       throw SqlException.of(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -42,7 +42,7 @@ public final class WorkloadDefinitions {
         "workload_groups",
         """
         name text, weight int, memory_percent int, connection_limit int,
-        max_statement_timeout_ms int, settings text
+        max_statement_timeout_ms int, settings text, max_rows_read bigint, max_rows_returned bigint
         """,
         _ ->
             database.getWorkloadSettings().groups().entrySet().stream()
@@ -53,7 +53,9 @@ public final class WorkloadDefinitions {
                         group.getValue().getLimit(Limit.MEMORY_PERCENT),
                         group.getValue().getLimit(Limit.CONNECTION_LIMIT),
                         group.getValue().getLimit(Limit.MAX_STATEMENT_TIMEOUT),
-                        formatDefaults(group.getValue().defaults()))));
+                        formatDefaults(group.getValue().defaults()),
+                        group.getValue().getLongLimit(Limit.MAX_ROWS_READ),
+                        group.getValue().getLongLimit(Limit.MAX_ROWS_RETURNED))));
   }
 
   public static @Nullable String formatDefaults(Map<String, String> defaults) {

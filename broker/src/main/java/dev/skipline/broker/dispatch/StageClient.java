@@ -1,6 +1,7 @@
 package dev.skipline.broker.dispatch;
 
 import dev.skipline.broker.routing.RoutedNode;
+import dev.skipline.planner.database.ElapsedTime;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
@@ -47,6 +48,7 @@ final class StageClient {
     RequestMeter meter = new RequestMeter(statistics, stage);
     long startNanos = System.nanoTime();
     statistics.addContactedNode(node.getId());
+    ElapsedTime.Request timer = statistics.getElapsedTime().beginRequest();
     CompletableFuture<Reply> reply =
         client.callTask(
             node.getAddress(),
@@ -56,12 +58,15 @@ final class StageClient {
             usage -> {
               meter.recordUsage(usage);
               recordAdmissionWait(usage.admissionWaitNanos());
+              timer.recordUsage(usage);
+              context.recordUsage(usage);
             });
     CompletableFuture<Reply> recordedReply =
         reply.whenComplete((result, _) -> {
           ReadProtocol.Usage usage = result == null ? ReadProtocol.Usage.NONE : result.usage();
           // A node of protocol version 4 reports its CPU time only in the reply.
           meter.recordCpuNanos(usage.cpuNanos());
+          timer.endRequest(result == null ? Long.MAX_VALUE : usage.elapsedNanos());
           stage.addRequest(
               new StageProfile.Request(
                   node.getName(),

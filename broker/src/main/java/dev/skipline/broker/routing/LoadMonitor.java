@@ -34,38 +34,33 @@ final class LoadMonitor implements Admission.LoadSource {
     return latest.load;
   }
 
-  /** Weighs each node's load by the requests on it, so that a few hot nodes count as saturation. */
   private ClusterLoad sumReports() {
     int nodeCount = 0;
     int coreCount = 0;
     long memoryBytes = 0;
-    double requestCount = 0;
-    double cpuLoad = 0;
-    double diskLoad = 0;
-    double utilization = 0;
+    double busyCoreCount = 0;
+    double busyDiskCount = 0;
     for (RoutedNode node : nodes.get()) {
       if (node.isReachable()) {
         NodeLoad load = node.getLoad();
-        int weight = node.getRequestCount();
         nodeCount++;
         coreCount += load.coreCount();
         memoryBytes += load.memoryBytes();
-        requestCount += weight;
-        cpuLoad += weight * load.cpuLoad();
-        diskLoad += weight * load.diskLoad();
-        utilization += weight * load.utilization();
+        busyCoreCount += load.coreCount() * Math.min(1, load.cpuLoad());
+        busyDiskCount += Math.min(1, load.diskLoad());
       }
     }
     return new ClusterLoad(
         Math.max(1, nodeCount),
         Math.max(1, coreCount),
         Math.max(NodeLoad.UNKNOWN.memoryBytes() / 16, memoryBytes),
-        cpuLoad / Math.max(1, requestCount),
-        diskLoad / Math.max(1, requestCount),
-        utilization / Math.max(1, requestCount));
+        busyCoreCount / Math.max(1, coreCount),
+        busyDiskCount / Math.max(1, nodeCount));
   }
 
-  /** A node that works on long requests sends no replies, which would carry its load. */
+  /**
+   * A node that is idle, or works on long requests, sends no replies, which would carry its load.
+   */
   @Override
   public void refreshLoad() {
     long nowNanos = System.nanoTime();
@@ -74,7 +69,7 @@ final class LoadMonitor implements Admission.LoadSource {
     }
     refreshNanos = nowNanos;
     for (RoutedNode node : nodes.get()) {
-      if (node.getRequestCount() > 0 && node.getLoadAgeNanos(nowNanos) > MAX_REPORT_AGE_NANOS) {
+      if (node.isReachable() && node.getLoadAgeNanos(nowNanos) > MAX_REPORT_AGE_NANOS) {
         node.sendProbe();
       }
     }

@@ -3,7 +3,6 @@ package dev.skipline.broker.routing;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.broker.admission.Admission;
-import dev.skipline.broker.admission.WorkCost;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
@@ -28,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** One broker's view of the storage nodes, shared by its queries. Thread-safe. */
 public final class Router {
   public static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
-
-  /** A grouping with too many groups for a broker is expected to need this share of memory. */
-  private static final int WIDE_GROUPING_MEMORY_DIVISOR = 18;
 
   private final RpcClient client;
   private final SpillSpace spillSpace;
@@ -99,11 +95,6 @@ public final class Router {
 
   public Admission getAdmission() {
     return admission;
-  }
-
-  /** Returns the cost of a merge of more groups than a broker holds. */
-  public WorkCost estimateWideGroupingCost() {
-    return new WorkCost(0, 0, loadMonitor.getLoad().memoryBytes() / WIDE_GROUPING_MEMORY_DIVISOR);
   }
 
   public int getNodeCount() {

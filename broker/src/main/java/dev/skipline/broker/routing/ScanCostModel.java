@@ -1,7 +1,5 @@
 package dev.skipline.broker.routing;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.core.expression.Expression;
@@ -10,7 +8,6 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.ScanTask;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Learns what scans cost, per shape: a plan without its constants. Membership filters, page
@@ -26,6 +23,12 @@ public final class ScanCostModel {
 
   /** The cost of a row for a shape that has not run yet. */
   private static final double DEFAULT_NANOS_PER_ROW = 5;
+
+  /** The least cost of a row that is read. */
+  private static final double MIN_NANOS_PER_ROW = 1;
+
+  /** A small scan's cost is mostly fixed, so it says little about one that is larger by more. */
+  private static final double MAX_EXTRAPOLATION = 4;
 
   private static final double SMOOTHING = 0.2;
   private static final int MAX_SHAPE_COUNT = 20_000;
@@ -62,13 +65,28 @@ public final class ScanCostModel {
           smooth(cpuNanos, sample.cpuNanos),
           smooth(diskNanos, sample.diskNanos));
     }
+
+    Rates scaleTo(double newUnitCount) {
+      double scale = Math.min(MAX_EXTRAPOLATION, newUnitCount / unitCount);
+      return new Rates(newUnitCount, scale * cpuNanos, scale * diskNanos);
+    }
+  }
+
+  /** The moving sums of a shape, and its last two scans. */
+  private record History(Rates mean, Rates latest, Rates previous) {
+    /** A shape's first scan may have met cold code and caches. */
+    static History of(Rates first) {
+      return new History(
+          first, first, new Rates(first.unitCount, first.cpuNanos / 2, first.diskNanos / 2));
+    }
+
+    History append(History next) {
+      return new History(mean.addSample(next.latest), next.latest, latest);
+    }
   }
 
   private final Cache<Long, Double> readFractions = createCache();
-  private final Cache<Long, Rates> rates = createCache();
-
-  /** Covers all shapes, and gives a new one the disk time that the cluster's scans need now. */
-  private final AtomicReference<Rates> overallRates = new AtomicReference<>(new Rates(1, 0, 0));
+  private final Cache<Long, History> histories = createCache();
 
   private final ResultSizeModel resultSizes = new ResultSizeModel();
 
@@ -140,18 +158,35 @@ public final class ScanCostModel {
     Double learnedFraction = readFractions.getIfPresent(scan.filterHash);
     double readFraction =
         learnedFraction == null ? 1 : Math.clamp(learnedFraction, MIN_READ_FRACTION, 1);
-    Rates learned = rates.getIfPresent(scan.hash);
-    if (learned == null) {
+    History history = histories.getIfPresent(scan.hash);
+    if (history == null) {
       double rowCount = scan.rowCount * readFraction + ROWS_PER_TASK * scan.taskCount;
-      Rates overall = requireNonNull(overallRates.get());
-      return new Cost(
-          readFraction,
-          (long) (DEFAULT_NANOS_PER_ROW * rowCount),
-          (long) (overall.diskNanos / overall.unitCount * rowCount));
+      return new Cost(readFraction, (long) (DEFAULT_NANOS_PER_ROW * rowCount), 0);
     }
+    Rates learned = history.mean;
     double scale = scan.getUnitCount() / learned.unitCount;
     return new Cost(
         readFraction, (long) (scale * learned.cpuNanos), (long) (scale * learned.diskNanos));
+  }
+
+  /**
+   * Returns a cost that the scan is unlikely to stay below. An estimate that is too high would make
+   * a short statement wait for long ones, while one that is too low is corrected as it runs.
+   *
+   * @param certainRowCount the rows that it is known to read
+   */
+  public Cost estimateLeastCost(Scan scan, long certainRowCount) {
+    double readFraction = (double) certainRowCount / Math.max(1, scan.rowCount);
+    History history = histories.getIfPresent(scan.hash);
+    if (history == null) {
+      return new Cost(readFraction, (long) (MIN_NANOS_PER_ROW * certainRowCount), 0);
+    }
+    Rates latest = history.latest.scaleTo(scan.getUnitCount());
+    Rates previous = history.previous.scaleTo(scan.getUnitCount());
+    return new Cost(
+        readFraction,
+        (long) Math.min(latest.cpuNanos, previous.cpuNanos),
+        (long) Math.min(latest.diskNanos, previous.diskNanos));
   }
 
   public void recordCost(Scan scan, Cost cost) {
@@ -159,10 +194,7 @@ public final class ScanCostModel {
       readFractions.asMap().merge(scan.filterHash, cost.readFraction, ScanCostModel::smooth);
       Rates sample =
           new Rates(scan.getUnitCount(), (double) cost.cpuNanos, (double) cost.diskNanos);
-      rates.asMap().merge(scan.hash, sample, Rates::addSample);
-      double readUnitCount = scan.rowCount * cost.readFraction + ROWS_PER_TASK * scan.taskCount;
-      overallRates.accumulateAndGet(
-          new Rates(readUnitCount, 0, sample.diskNanos), Rates::addSample);
+      histories.asMap().merge(scan.hash, History.of(sample), History::append);
     }
   }
 }

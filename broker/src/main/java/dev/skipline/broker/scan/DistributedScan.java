@@ -145,7 +145,7 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
       if (output instanceof ScanOutput.Groups && rowCount >= Router.MIN_WIDE_SCAN_ROWS) {
         resultShape = ResultSizeModel.describeScan(tasks, output, null);
       }
-      permit = router.getAdmission().acquirePermit(context, estimateWorkCost());
+      permit = router.getAdmission().acquirePermit(context, estimateWorkCost(certainRows));
       admissionNanos = System.nanoTime();
       context.getStatistics().addCount(Counter.SCANS, 1);
     }
@@ -157,23 +157,29 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
         scanOutput, layout, maxSourceCount, rowCount, query.getMemory().getUnreservedBytes());
   }
 
-  private WorkCost estimateWorkCost() {
+  private WorkCost estimateWorkCost(long certainRowCount) {
     long requestBytes = filters.getPrefix().getDecodedBytes();
     for (VectorList array : filters.getArrays().values()) {
       requestBytes += array.getVector().estimateBytes();
     }
-    long memoryBytes = (requestBytes + getFragmentBytes()) * maxSourceCount;
+    long stateBytes = 0;
     if (rowCount * estimate.readFraction() >= Router.MIN_WIDE_SCAN_ROWS
         && output instanceof ScanOutput.Groups groups
         && router.isWideGrouping(tableId, groups)
-        // A lookup may have the keys and aggregates of a wide grouping.
-        && resultShape != null
-        && router
-            .getAdmission()
-            .isLargeState(router.getCostModel().getResultSizes().estimateBytes(resultShape))) {
-      memoryBytes += router.estimateWideGroupingCost().memoryBytes();
+        && resultShape != null) {
+      // A lookup may have the keys and aggregates of a wide grouping, but not its result size.
+      stateBytes = router.getCostModel().getResultSizes().estimateBytes(resultShape);
     }
-    return new WorkCost(estimate.cpuNanos(), estimate.diskNanos(), memoryBytes);
+    boolean readsAllRows =
+        output instanceof ScanOutput.Groups
+            || (fragment != null && output.getRowLimit() == ScanOutput.NO_LIMIT);
+    ScanCostModel.Cost least =
+        router.getCostModel().estimateLeastCost(shape, readsAllRows ? certainRowCount : 0);
+    return new WorkCost(
+        least.cpuNanos() / maxSourceCount,
+        least.diskNanos() / maxSourceCount,
+        (requestBytes + getFragmentBytes()) * maxSourceCount,
+        stateBytes);
   }
 
   /** Makes this scan record the size of its result for {@code newShape}. */
@@ -335,11 +341,11 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
         return null;
       }
       if (accepted.body() instanceof ReadProtocol.RetainedResult held) {
-        addStatistics(held.statistics());
         resultBytes += held.sumBytes();
         RemoteResult result = new RemoteResult(accepted.node(), held, accepted.tasks());
         result.recordOutput(context.getStatistics());
         remoteResults.addResult(result);
+        addStatistics(held.statistics());
       } else {
         acceptResult(accepted.tasks(), ((ReadProtocol.Scanned) accepted.body()).result());
       }
@@ -450,6 +456,7 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
     statistics.addCount(Counter.DISK_BYTES, scanned.disk().byteCount());
     statistics.addCount(Counter.DISK_READS, scanned.disk().readCount());
     statistics.addCount(Counter.DISK_WAIT_NANOS, scanned.disk().waitNanos());
+    context.getRowReadLimit().addAcceptedRows(scanned.rowsRead());
   }
 
   private void acceptResult(List<ScanTask> tasks, ScanResult result) {

@@ -6,6 +6,7 @@ import dev.skipline.broker.routing.Router;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.planner.database.ElapsedTime;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.TaskRequest;
@@ -62,7 +63,8 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
                 TaskRequest.encode(ReadProtocol.FETCH_CACHED, keys),
                 context.createTaskContext(),
                 timeout)
-            .exceptionally(_ -> miss));
+            .exceptionally(_ -> miss),
+        ElapsedTime.Wait.SHARED_RESULT);
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.database.StageProfile;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -65,7 +66,10 @@ final class QueryHistory {
         storage_cpu_ms float8, queued_ms float8, exchange_tasks bigint, exchange_bytes bigint,
         query_id bigint, client_addr text, workload_group text, catalog_read_ms float8,
         planning_ms float8, broker_queue_ms float8, storage_queue_ms float8, slowest_node text,
-        slowest_node_ms float8, stages text, broker text, broker_cpu_ms float8
+        slowest_node_ms float8, stages text, broker text, broker_cpu_ms float8,
+        elapsed_client_ms float8, elapsed_admission_ms float8, elapsed_catalog_ms float8,
+        elapsed_shared_result_ms float8, elapsed_node_queue_ms float8, elapsed_node_disk_ms float8,
+        elapsed_node_run_ms float8, elapsed_network_ms float8, elapsed_broker_ms float8
         """,
         caller ->
             Stream.concat(
@@ -84,50 +88,54 @@ final class QueryHistory {
           case QueryRecord.SUCCESS -> "finished";
           default -> "failed";
         };
-    return createRow(
-        ChronoUnit.MICROS.between(Instant.EPOCH, record.startTime()),
-        record.getElapsedMillis(),
-        record.processId(),
-        record.user().name(),
-        record.applicationName(),
-        state,
-        record.sqlState(),
-        record.text(),
-        record.loadVersion(),
-        record.rowCount(),
-        statistics.getCount(Counter.CHUNKS_TOTAL),
-        statistics.getCount(Counter.CHUNKS_READ),
-        statistics.getCount(Counter.ROWS_TOTAL),
-        statistics.getCount(Counter.ROWS_READ),
-        statistics.getCount(Counter.BYTES_READ),
-        statistics.getCount(Counter.CACHE_HITS),
-        statistics.getContactedNodeCount(),
-        String.join(", ", statistics.getProjections()),
-        statistics.getCount(Counter.RETRIES),
-        statistics.getCount(Counter.HEDGES),
-        statistics.getCount(Counter.MERGE_PARTITIONS),
-        statistics.getCount(Counter.SHARED_CACHE_HITS),
-        statistics.getCount(Counter.COMBINED_PARTIALS),
-        statistics.getCount(Counter.BOUNDED_TOP_GROUPS),
-        statistics.getCount(Counter.DISK_BYTES),
-        statistics.getCount(Counter.DISK_READS),
-        QueryStatistics.toMillis(statistics.getCount(Counter.DISK_WAIT_NANOS)),
-        QueryStatistics.toMillis(statistics.getCount(Counter.STORAGE_CPU_NANOS)),
-        QueryStatistics.toMillis(statistics.getCount(Counter.QUEUED_NANOS)),
-        statistics.getCount(Counter.EXCHANGE_TASKS),
-        statistics.getCount(Counter.EXCHANGE_BYTES),
-        record.statistics().getQueryId(),
-        record.clientHost(),
-        record.workloadGroup(),
-        QueryStatistics.toMillis(statistics.getCount(Counter.CATALOG_READ_NANOS)),
-        QueryStatistics.toMillis(statistics.getCount(Counter.PLANNING_NANOS)),
-        QueryStatistics.toMillis(statistics.getCount(Counter.BROKER_QUEUE_NANOS)),
-        QueryStatistics.toMillis(statistics.sumStorageQueueNanos()),
-        slowest == null ? null : slowest.node(),
-        slowest == null ? null : (Object) QueryStatistics.toMillis(slowest.latencyNanos()),
-        record.isSlow()
-            ? JsonMapper.shared().writeValueAsString(statistics.listStageFigures())
-            : null,
-        QueryStatistics.toMillis(statistics.getCount(Counter.BROKER_CPU_NANOS)));
+    List<@Nullable Object> row =
+        new ArrayList<>(
+            createRow(
+                ChronoUnit.MICROS.between(Instant.EPOCH, record.startTime()),
+                record.getElapsedMillis(),
+                record.processId(),
+                record.user().name(),
+                record.applicationName(),
+                state,
+                record.sqlState(),
+                record.text(),
+                record.loadVersion(),
+                record.rowCount(),
+                statistics.getCount(Counter.CHUNKS_TOTAL),
+                statistics.getCount(Counter.CHUNKS_READ),
+                statistics.getCount(Counter.ROWS_TOTAL),
+                statistics.getCount(Counter.ROWS_READ),
+                statistics.getCount(Counter.BYTES_READ),
+                statistics.getCount(Counter.CACHE_HITS),
+                statistics.getContactedNodeCount(),
+                String.join(", ", statistics.getProjections()),
+                statistics.getCount(Counter.RETRIES),
+                statistics.getCount(Counter.HEDGES),
+                statistics.getCount(Counter.MERGE_PARTITIONS),
+                statistics.getCount(Counter.SHARED_CACHE_HITS),
+                statistics.getCount(Counter.COMBINED_PARTIALS),
+                statistics.getCount(Counter.BOUNDED_TOP_GROUPS),
+                statistics.getCount(Counter.DISK_BYTES),
+                statistics.getCount(Counter.DISK_READS),
+                QueryStatistics.toMillis(statistics.getCount(Counter.DISK_WAIT_NANOS)),
+                QueryStatistics.toMillis(statistics.getCount(Counter.STORAGE_CPU_NANOS)),
+                QueryStatistics.toMillis(statistics.getCount(Counter.QUEUED_NANOS)),
+                statistics.getCount(Counter.EXCHANGE_TASKS),
+                statistics.getCount(Counter.EXCHANGE_BYTES),
+                record.statistics().getQueryId(),
+                record.clientHost(),
+                record.workloadGroup(),
+                QueryStatistics.toMillis(statistics.getCount(Counter.CATALOG_READ_NANOS)),
+                QueryStatistics.toMillis(statistics.getCount(Counter.PLANNING_NANOS)),
+                QueryStatistics.toMillis(statistics.getCount(Counter.BROKER_QUEUE_NANOS)),
+                QueryStatistics.toMillis(statistics.sumStorageQueueNanos()),
+                slowest == null ? null : slowest.node(),
+                slowest == null ? null : (Object) QueryStatistics.toMillis(slowest.latencyNanos()),
+                record.isSlow()
+                    ? JsonMapper.shared().writeValueAsString(statistics.listStageFigures())
+                    : null,
+                QueryStatistics.toMillis(statistics.getCount(Counter.BROKER_CPU_NANOS))));
+    row.addAll(statistics.getElapsedTime().listFigures().values());
+    return row;
   }
 }

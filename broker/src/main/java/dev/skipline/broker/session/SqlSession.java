@@ -306,7 +306,10 @@ final class SqlSession implements Session {
   private static StatementResult.Rows openRows(
       QueryProcessor.PlannedQuery query, RunningStatement statement) {
     return new StatementResult.Rows(
-        "SELECT", query.columns(), query.origins(), statement.attachCursor(query.openCursor()));
+        "SELECT",
+        query.columns(),
+        query.origins(),
+        statement.attachCursor(statement.limitRows(query.openCursor())));
   }
 
   private StatementResult startCopyOut(

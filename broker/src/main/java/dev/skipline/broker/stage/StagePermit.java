@@ -2,6 +2,7 @@ package dev.skipline.broker.stage;
 
 import dev.skipline.broker.admission.Admission;
 import dev.skipline.broker.admission.Permit;
+import dev.skipline.broker.admission.WorkCost;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class StagePermit {
   private final Router router;
   private final QueryContext query;
-  private boolean isContinuation;
   private @Nullable Permit permit;
 
   StagePermit(Router router, QueryContext query) {
@@ -26,8 +26,6 @@ final class StagePermit {
 
   /** Runs {@code stages}, and then releases the permit if they have acquired it. */
   void runStages(Runnable stages) {
-    // A scan that only reveals the size must not exempt its statement from refusal under overload.
-    isContinuation = Admission.isContinuation(query);
     try {
       stages.run();
     } finally {
@@ -46,7 +44,7 @@ final class StagePermit {
     Admission admission = router.getAdmission();
     long usedBytes = query.getStatistics().getCount(Counter.EXCHANGE_BYTES);
     if (permit == null && admission.isLargeState(usedBytes + furtherBytes)) {
-      permit = admission.acquirePermit(query, router.estimateWideGroupingCost(), isContinuation);
+      permit = admission.acquirePermit(query, WorkCost.ofState(usedBytes + furtherBytes));
     }
   }
 }

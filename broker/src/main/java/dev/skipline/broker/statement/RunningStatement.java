@@ -18,6 +18,7 @@ import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.planner.database.ElapsedTime;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.SessionDatabase;
@@ -40,6 +41,8 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private final StatementOwner owner;
   private final Settings settings;
   private final QueryContext context;
+  private final ElapsedTime elapsedTime;
+  private final long maxReturnedRowCount;
 
   /** Held during each step, and to finish. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -72,8 +75,8 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       List<Constant> parameters,
       long parseMillis) {
     WorkloadSettings workloads = owner.getDatabase().getWorkloadSettings();
-    long limitMillis =
-        limitTimeout(settings, workloads.getGroupProfile(owner.getLoginUser().name()));
+    WorkloadSettings.Profile limits = workloads.getGroupProfile(owner.getLoginUser().name());
+    long limitMillis = limitTimeout(settings, limits);
     long timeoutMillis = limitMillis == 0 ? 0 : Math.max(1, limitMillis - parseMillis);
     this.owner = owner;
     this.settings = settings;
@@ -93,6 +96,12 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
             : owner.scheduleTask(() -> context.cancel(createTimeoutError()), timeoutMillis);
     context.setUserName(owner.getLoginUser().name());
     context.getMemory().setHolder(this);
+    context
+        .getRowReadLimit()
+        .setMaxRowCount(getRowLimit(limits, WorkloadSettings.Limit.MAX_ROWS_READ));
+    maxReturnedRowCount = getRowLimit(limits, WorkloadSettings.Limit.MAX_ROWS_RETURNED);
+    elapsedTime = context.getStatistics().getElapsedTime();
+    elapsedTime.beginWait(ElapsedTime.Wait.CLIENT);
   }
 
   public Instant getStartTime() {
@@ -114,6 +123,16 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     return sessionMillis == 0 || groupMillis == 0
         ? Math.max(sessionMillis, groupMillis)
         : Math.min(sessionMillis, groupMillis);
+  }
+
+  private static long getRowLimit(WorkloadSettings.Profile group, WorkloadSettings.Limit limit) {
+    long rowCount = group.getLongLimit(limit);
+    return rowCount == WorkloadSettings.UNLIMITED ? Long.MAX_VALUE : rowCount;
+  }
+
+  /** Applies the group's {@code max_rows_returned} to the rows of a query for the client. */
+  public BatchCursor limitRows(BatchCursor rows) {
+    return new RowLimitCursor(rows, maxReturnedRowCount, context.getStatistics());
   }
 
   public static SqlException createTimeoutError() {
@@ -144,6 +163,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   public Snapshot getSnapshot() {
     if (snapshot == null) {
       long readNanos = System.nanoTime();
+      elapsedTime.beginWait(ElapsedTime.Wait.CATALOG);
       SharedSnapshot latest;
       try {
         latest =
@@ -152,6 +172,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
                     ? getDatabase().openCachedSnapshot()
                     : getDatabase().openSnapshot(context));
       } finally {
+        elapsedTime.endWait(ElapsedTime.Wait.CATALOG);
         context
             .getStatistics()
             .addCount(QueryStatistics.Counter.CATALOG_READ_NANOS, System.nanoTime() - readNanos);
@@ -203,7 +224,9 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   }
 
   public void addRows(long count) {
-    rowCount.addAndGet(count);
+    if (rowCount.addAndGet(count) > 0) {
+      context.markRowsReturned();
+    }
   }
 
   public long getElapsedNanos() {
@@ -227,6 +250,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   public <T> T runStep(Supplier<T> step) {
     lock.lock();
     activity.beginWork();
+    elapsedTime.endWait(ElapsedTime.Wait.CLIENT);
     owner.getSessionClock().beginWork();
     try {
       context.checkCancellation();
@@ -242,6 +266,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       throw error;
     } finally {
       owner.getSessionClock().endWork();
+      elapsedTime.beginWait(ElapsedTime.Wait.CLIENT);
       activity.endWork();
       lock.unlock();
     }
@@ -333,6 +358,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
             .addCount(
                 QueryStatistics.Counter.BROKER_QUEUE_NANOS,
                 context.getAccount().getCpuWait().getNanos());
+        elapsedTime.stopClock();
         recordOutcome(sqlState);
       }
     } finally {

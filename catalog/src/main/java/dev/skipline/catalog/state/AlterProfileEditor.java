@@ -22,7 +22,7 @@ final class AlterProfileEditor {
   }
 
   private static Profile updateProfile(Profile profile, SchemaChange.AlterProfile change) {
-    Map<Limit, Integer> limits = new TreeMap<>(profile.limits());
+    Map<Limit, Long> limits = new TreeMap<>(profile.limits());
     limits.putAll(change.limits());
     Map<String, String> defaults = new TreeMap<>(profile.defaults());
     defaults.keySet().removeAll(change.resetNames());

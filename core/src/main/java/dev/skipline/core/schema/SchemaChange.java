@@ -127,7 +127,7 @@ public sealed interface SchemaChange {
   record AlterProfile(
       WorkloadSettings.Owner owner,
       String name,
-      Map<WorkloadSettings.Limit, Integer> limits,
+      Map<WorkloadSettings.Limit, Long> limits,
       Map<String, String> defaults,
       List<String> resetNames)
       implements SchemaChange {}

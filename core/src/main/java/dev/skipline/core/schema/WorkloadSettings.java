@@ -19,8 +19,11 @@ public record WorkloadSettings(
   public static final WorkloadSettings EMPTY =
       new WorkloadSettings(Map.of(), Map.of(), Profile.EMPTY);
 
-  /** The value of {@link Limit#CONNECTION_LIMIT} that sets none, as in PostgreSQL. */
+  /** The value of a connection or row limit that sets none, as in PostgreSQL. */
   public static final int UNLIMITED = -1;
+
+  /** The feature level from which every node knows the row limits. */
+  public static final int ROW_LIMIT_FEATURE_LEVEL = 5;
 
   /** A numeric option. Users have only a connection limit. */
   public enum Limit {
@@ -32,7 +35,11 @@ public record WorkloadSettings(
     CONNECTION_LIMIT,
     /** In milliseconds; 0 for none. */
     @Tag(4)
-    MAX_STATEMENT_TIMEOUT
+    MAX_STATEMENT_TIMEOUT,
+    @Tag(400)
+    MAX_ROWS_READ,
+    @Tag(401)
+    MAX_ROWS_RETURNED
   }
 
   /** What a profile belongs to. */
@@ -52,18 +59,23 @@ public record WorkloadSettings(
    * @param defaults the values with which sessions begin, by the setting's name
    */
   public record Profile(
-      @Nullable String groupName, Map<Limit, Integer> limits, Map<String, String> defaults) {
+      @Nullable String groupName, Map<Limit, Long> limits, Map<String, String> defaults) {
     public static final Profile EMPTY = new Profile(null, Map.of(), Map.of());
 
+    /** Returns any limit but a row limit. */
     public int getLimit(Limit limit) {
-      return limits.getOrDefault(
-          limit,
+      return Math.toIntExact(getLongLimit(limit));
+    }
+
+    public long getLongLimit(Limit limit) {
+      long defaultValue =
           switch (limit) {
             case WEIGHT -> WorkloadGroup.DEFAULT_WEIGHT;
             case MEMORY_PERCENT -> 100;
-            case CONNECTION_LIMIT -> UNLIMITED;
+            case CONNECTION_LIMIT, MAX_ROWS_READ, MAX_ROWS_RETURNED -> UNLIMITED;
             case MAX_STATEMENT_TIMEOUT -> 0;
-          });
+          };
+      return limits.getOrDefault(limit, defaultValue);
     }
   }
 

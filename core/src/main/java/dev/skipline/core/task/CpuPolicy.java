@@ -8,19 +8,26 @@ final class CpuPolicy {
   /** The interval at which threads are sampled, and the time after which one may be preempted. */
   static final long TICK_NANOS = 4_000_000;
 
-  /** The CPU times from which a request is medium and long. */
-  static final long MEDIUM_REQUEST_NANOS = 5_000_000;
+  /** Level 0 holds the statements below this size per core. A node's data grows with its cores. */
+  static final long FIRST_LEVEL_NANOS_PER_CORE = 1_250_000;
 
-  static final long LONG_REQUEST_NANOS = 100_000_000;
+  /** A request's fixed costs do not shrink with the node, so smaller ones have the same levels. */
+  static final int MIN_SCALED_CORE_COUNT = 4;
 
-  /** The shares of the three sizes while all wait. */
-  static final int SHORT_WEIGHT = 12;
+  /** Each further level holds statements that are larger by this factor. */
+  static final int LEVEL_SIZE_RATIO = 4;
 
-  static final int MEDIUM_WEIGHT = 4;
-  static final int LONG_WEIGHT = 1;
+  /** The first level of long statements. */
+  static final int LONG_LEVEL = 2;
 
-  /** Bounds the wait of a class after a turn that could not be preempted. */
-  static final long MAX_CLASS_DEBT_NANOS = 20_000_000;
+  /** Bounds the wait of a level after a turn that could not be preempted. */
+  static final long MAX_LEVEL_DEBT_NANOS = 20_000_000;
+
+  /** Long statements leave one core in this many to runnable background threads. */
+  static final int BACKGROUND_CORE_DIVISOR = 5;
+
+  /** A fraction of a core is left to background threads in periods of this length. */
+  static final long BACKGROUND_PERIOD_NANOS = 20_000_000;
 
   /** A thread that reaches no preemption point for this long is left to the operating system. */
   static final long UNPREEMPTIBLE_NANOS = 100_000_000;

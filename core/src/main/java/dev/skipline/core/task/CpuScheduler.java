@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -59,7 +60,7 @@ public final class CpuScheduler {
     @Nullable Thread thread;
     volatile State state = State.DETACHED;
     volatile boolean isPreempted;
-    long attainedNanos;
+    int level;
     long grantNanos;
     long chargedUntilNanos;
 
@@ -100,8 +101,10 @@ public final class CpuScheduler {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("scan-", 0).factory());
 
-  private final RunQueue<Waiter> queue = new RunQueue<>();
+  private final RunQueue<Waiter> queue;
   private final Set<Runner> runners = new HashSet<>();
+  private final Set<Thread> backgroundThreads = ConcurrentHashMap.newKeySet();
+  private int reservedCount;
   private int runningCount;
   private int unpreemptibleCount;
   private boolean isSampling;
@@ -110,6 +113,7 @@ public final class CpuScheduler {
 
   public CpuScheduler(int coreCount) {
     this.coreCount = coreCount;
+    queue = new RunQueue<>(coreCount);
   }
 
   /** Returns the scheduler of this process's cores. */
@@ -128,11 +132,29 @@ public final class CpuScheduler {
 
   /** Returns the number of waiting requests that have had little CPU time. */
   public synchronized int countNewRequests() {
-    return queue.getNewRequests().size();
+    return queue.countEntries(CpuPolicy.LONG_LEVEL);
   }
 
   public synchronized int countNewRequests(WorkloadGroup group) {
-    return queue.getNewRequests().count(group);
+    return queue.countEntries(CpuPolicy.LONG_LEVEL, group);
+  }
+
+  /** Returns whether the statement of {@code account} is known to need much CPU time. */
+  public boolean isLongRequest(ResourceAccount account) {
+    return queue.computeLevel(account) >= CpuPolicy.LONG_LEVEL;
+  }
+
+  /**
+   * Runs {@code work} on the calling thread, which has a low priority in the kernel. While it is
+   * runnable, long statements leave it a bounded share of the cores. Short ones still use them all.
+   */
+  public void runInBackground(Runnable work) {
+    backgroundThreads.add(Thread.currentThread());
+    try {
+      work.run();
+    } finally {
+      backgroundThreads.remove(Thread.currentThread());
+    }
   }
 
   public void submitTask(Task task) {
@@ -177,7 +199,7 @@ public final class CpuScheduler {
 
   /**
    * Returns whether a request with {@code taskCount} tasks could use a core for another: one that
-   * is idle, or that it would take from long requests of other groups.
+   * is idle, or that it would take from a later level.
    */
   public synchronized boolean canAddTask(ResourceAccount account, int taskCount) {
     if (taskCount >= coreCount) {
@@ -186,11 +208,10 @@ public final class CpuScheduler {
     if (runningCount + queue.size() < coreCount) {
       return true;
     }
-    int competitorCount = queue.countCompetitors(account.getGroup());
+    int level = queue.computeLevel(account);
+    int competitorCount = queue.countEntries(level + 1);
     for (Runner runner : runners) {
-      if (runner.state == State.RUNNING
-          && (runner.attainedNanos < CpuPolicy.LONG_REQUEST_NANOS
-              || runner.account.getGroup().equals(account.getGroup()))) {
+      if (runner.state == State.RUNNING && runner.level <= level) {
         competitorCount++;
       }
     }
@@ -223,7 +244,7 @@ public final class CpuScheduler {
       Runner runner = CURRENT.get();
       synchronized (runner.getScheduler()) {
         if (runner.state == State.DETACHED) {
-          runner.getScheduler().assignCore(runner, runner.account.getCoreNanos());
+          runner.getScheduler().assignCore(runner);
         }
       }
     }
@@ -276,7 +297,7 @@ public final class CpuScheduler {
     return runningCount > 0
             && runningCount + unpreemptibleCount >= CpuPolicy.MAX_THREADS_PER_CORE * coreCount + 2
         ? null
-        : queue.poll(runningCount, coreCount);
+        : queue.poll(runningCount, reservedCount);
   }
 
   /** Gives a core to the next waiter, if it may start. The result runs outside the monitor. */
@@ -288,13 +309,13 @@ public final class CpuScheduler {
   private Runnable grantCore(RunQueue.Entry<Waiter> entry) {
     return switch (entry.work()) {
       case Runner runner -> {
-        assignCore(runner, entry.attainedNanos());
+        assignCore(runner, entry.level());
         yield () -> LockSupport.unpark(runner.thread);
       }
       case WaitingTask(Task task) -> {
         Runner runner = new Runner(task.getAccount());
         addRunner(runner);
-        assignCore(runner, entry.attainedNanos());
+        assignCore(runner, entry.level());
         yield () -> startWorker(runner, task);
       }
     };
@@ -327,7 +348,7 @@ public final class CpuScheduler {
         if (entry != null && entry.work() instanceof WaitingTask(Task next)) {
           task = next;
           runner.account = next.getAccount();
-          assignCore(runner, entry.attainedNanos());
+          assignCore(runner, entry.level());
           continue;
         }
         runners.remove(runner);
@@ -346,9 +367,14 @@ public final class CpuScheduler {
     }
   }
 
-  private void assignCore(Runner runner, long attainedNanos) {
+  private void assignCore(Runner runner) {
+    assignCore(runner, queue.computeLevel(runner.account));
+  }
+
+  private void assignCore(Runner runner, int level) {
     runningCount++;
-    runner.attainedNanos = attainedNanos;
+    runner.account.addCpuDemand(0, 1);
+    runner.level = level;
     runner.isPreempted = false;
     runner.grantNanos = System.nanoTime();
     runner.chargedUntilNanos = runner.grantNanos;
@@ -365,6 +391,7 @@ public final class CpuScheduler {
       }
     }
     chargeRunner(runner, nowNanos);
+    runner.account.addCpuDemand(0, -1);
     runner.state = State.DETACHED;
     return true;
   }
@@ -373,7 +400,7 @@ public final class CpuScheduler {
     long nanos = Math.max(0, nowNanos - runner.chargedUntilNanos);
     runner.chargedUntilNanos = nowNanos;
     runner.account.addCoreNanos(nanos);
-    queue.chargeService(runner.account.getGroup(), runner.attainedNanos, nanos);
+    queue.chargeService(runner.account.getGroup(), runner.level, nanos);
   }
 
   private void sampleUntilIdle() {
@@ -384,13 +411,17 @@ public final class CpuScheduler {
       LockSupport.parkNanos(CpuPolicy.TICK_NANOS);
       synchronized (this) {
         long nowNanos = System.nanoTime();
-        if (runners.isEmpty() && nowNanos - lastActivityNanos > CpuPolicy.IDLE_NANOS) {
+        if (runners.isEmpty()
+            && queue.size() == 0
+            && nowNanos - lastActivityNanos > CpuPolicy.IDLE_NANOS) {
           isSampling = false;
           load = 0;
+          reservedCount = 0;
           return;
         }
         sampleRunners(nowNanos, nowNanos - sampleNanos);
         sampleNanos = nowNanos;
+        reservedCount = countReservedCores(nowNanos);
         for (Runnable dispatch = grantCore(); dispatch != null; dispatch = grantCore()) {
           dispatches.add(dispatch);
         }
@@ -398,6 +429,17 @@ public final class CpuScheduler {
       dispatches.forEach(Runnable::run);
       dispatches.clear();
     }
+  }
+
+  /** Rounds the background share up or down in turns, so that its mean is exact. */
+  private int countReservedCores(long nowNanos) {
+    int divisor = CpuPolicy.BACKGROUND_CORE_DIVISOR;
+    int phase = Math.floorMod(nowNanos / CpuPolicy.BACKGROUND_PERIOD_NANOS, divisor);
+    int runnableCount = 0;
+    for (Thread thread : backgroundThreads) {
+      runnableCount += thread.getState() == Thread.State.RUNNABLE ? 1 : 0;
+    }
+    return Math.min(runnableCount, (coreCount + phase) / divisor);
   }
 
   private void sampleRunners(long nowNanos, long elapsedNanos) {
@@ -427,7 +469,7 @@ public final class CpuScheduler {
       return false;
     }
     if (runner.state == State.DETACHED) {
-      assignCore(runner, runner.account.getCoreNanos());
+      assignCore(runner);
       return true;
     }
     chargeRunner(runner, nowNanos);

@@ -4,7 +4,12 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The service that one request or statement has had on this node. Thread-safe. */
 public final class ResourceAccount {
+  private static final AtomicLong NEXT_SEQUENCE = new AtomicLong();
+
   private final WorkloadGroup group;
+  private final long priorNanos;
+  private final long expectedNanos;
+  private final long sequence = NEXT_SEQUENCE.getAndIncrement();
   private final AtomicLong coreNanos = new AtomicLong();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong diskNanos = new AtomicLong();
@@ -19,9 +24,18 @@ public final class ResourceAccount {
   private long bytesRead;
   private long diskBytes;
   private long diskReads;
+  private int queuedThreadCount;
+  private int runningThreadCount;
 
   public ResourceAccount(WorkloadGroup group) {
+    this(group, 0, 0);
+  }
+
+  /** The times are {@link TaskContext#usedNanos} and {@link TaskContext#expectedNanos}. */
+  public ResourceAccount(WorkloadGroup group, long priorNanos, long expectedNanos) {
     this.group = group;
+    this.priorNanos = priorNanos;
+    this.expectedNanos = expectedNanos;
   }
 
   public WorkloadGroup getGroup() {
@@ -34,6 +48,40 @@ public final class ResourceAccount {
    */
   long getCoreNanos() {
     return coreNanos.get();
+  }
+
+  /** Returns the CPU time per node that its statement has had or is expected to need, if more. */
+  public long getSizeNanos() {
+    return Math.max(expectedNanos, priorNanos + getCoreNanos());
+  }
+
+  long getExpectedNanos() {
+    return expectedNanos;
+  }
+
+  boolean exceedsEstimate() {
+    return priorNanos + getCoreNanos() >= expectedNanos;
+  }
+
+  /** Returns a number that is larger for a later account. */
+  long getSequence() {
+    return sequence;
+  }
+
+  /** Changes the numbers of its threads that wait for a core and that hold one. */
+  synchronized void addCpuDemand(int queuedCount, int runningCount) {
+    boolean wasWaiting = isWaitingForCpu();
+    queuedThreadCount += queuedCount;
+    runningThreadCount += runningCount;
+    if (wasWaiting && !isWaitingForCpu()) {
+      cpuWait.endWait();
+    } else if (!wasWaiting && isWaitingForCpu()) {
+      cpuWait.beginWait();
+    }
+  }
+
+  private boolean isWaitingForCpu() {
+    return queuedThreadCount > 0 && runningThreadCount == 0;
   }
 
   void addCoreNanos(long nanos) {
@@ -78,7 +126,9 @@ public final class ResourceAccount {
         diskBytes,
         diskReads,
         diskWait.getNanos(),
-        admissionWait.getNanos());
+        admissionWait.getNanos(),
+        cpuWait.getNanos(),
+        getDiskNanos());
   }
 
   public long getElapsedNanos() {
@@ -92,7 +142,7 @@ public final class ResourceAccount {
     return admissionWait;
   }
 
-  /** Returns the timer that runs while some of its work waits for a core. */
+  /** Returns the timer that runs while it waits for a core and holds none. */
   public WaitTimer getCpuWait() {
     return cpuWait;
   }

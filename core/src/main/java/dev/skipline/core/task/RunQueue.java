@@ -1,124 +1,150 @@
 package dev.skipline.core.task;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work that waits for a core. Requests are in three classes by the CPU time that they have had,
- * with fixed shares, so that short ones go first and long ones still finish. In each class workload
- * groups share by weight, and a group's request with the least CPU time goes first. Not
- * thread-safe.
+ * The work that waits for a core, in levels by the {@link ResourceAccount#getSizeNanos size} of its
+ * statement. The levels have fixed shares, so that small statements go first and large ones still
+ * finish. In each level, workload groups share by weight. A group's statements run to completion,
+ * the smallest and then the oldest first, so that few hold memory and one that is refused under
+ * overload has cost little. Not thread-safe.
  */
 final class RunQueue<T> {
-  record Entry<T>(
-      T work, WorkloadGroup group, long attainedNanos, long sequence, WaitTimer timer) {}
+  /** The shares of the levels while all wait. */
+  private static final List<Integer> LEVEL_WEIGHTS = List.of(81, 27, 9, 3, 1, 1, 1, 1);
 
-  private final class SizeClass {
+  record Entry<T>(T work, ResourceAccount account, int level, long rankNanos) {}
+
+  private final class Level {
     final FairQueue<Entry<T>> entries =
         new FairQueue<>(
-            Comparator.<Entry<T>>comparingLong(Entry::attainedNanos)
-                .thenComparingLong(Entry::sequence));
+            Comparator.<Entry<T>>comparingLong(Entry::rankNanos)
+                .thenComparingLong(entry -> entry.account.getSequence()));
     final int weight;
     long virtualNanos;
 
-    SizeClass(int weight) {
+    Level(int weight) {
       this.weight = weight;
     }
   }
 
-  private final SizeClass shortRequests = new SizeClass(CpuPolicy.SHORT_WEIGHT);
-  private final SizeClass mediumRequests = new SizeClass(CpuPolicy.MEDIUM_WEIGHT);
-  private final SizeClass longRequests = new SizeClass(CpuPolicy.LONG_WEIGHT);
-  private final List<SizeClass> classes = List.of(shortRequests, mediumRequests, longRequests);
-  private final Multiset<WorkloadGroup> newRequests = HashMultiset.create();
+  private final List<Level> levels = LEVEL_WEIGHTS.stream().map(Level::new).toList();
+  private final int coreCount;
+  private final long firstLevelNanos;
   private long systemVirtualNanos;
-  private long nextSequence;
+  private int size;
 
-  private SizeClass selectClass(long attainedNanos) {
-    return attainedNanos < CpuPolicy.MEDIUM_REQUEST_NANOS
-        ? shortRequests
-        : attainedNanos < CpuPolicy.LONG_REQUEST_NANOS ? mediumRequests : longRequests;
+  RunQueue(int coreCount) {
+    this.coreCount = coreCount;
+    firstLevelNanos =
+        CpuPolicy.FIRST_LEVEL_NANOS_PER_CORE * Math.max(CpuPolicy.MIN_SCALED_CORE_COUNT, coreCount);
+  }
+
+  /** Thread-safe. */
+  int computeLevel(ResourceAccount account) {
+    long sizeNanos = account.getSizeNanos();
+    int level = 0;
+    while (level < LEVEL_WEIGHTS.size() - 1 && sizeNanos >= getUpperBoundNanos(level)) {
+      level++;
+    }
+    return level;
+  }
+
+  private long getUpperBoundNanos(int level) {
+    return firstLevelNanos * Math.powExact(CpuPolicy.LEVEL_SIZE_RATIO, level);
   }
 
   void add(ResourceAccount account, T work) {
-    Entry<T> entry =
-        new Entry<>(
-            work, account.getGroup(), account.getCoreNanos(), nextSequence++, account.getCpuWait());
-    entry.timer.beginWait();
-    if (entry.attainedNanos < CpuPolicy.LONG_REQUEST_NANOS) {
-      newRequests.add(entry.group);
-    }
-    SizeClass sizeClass = selectClass(entry.attainedNanos);
-    // An idle class earns no credit.
-    sizeClass.virtualNanos = Math.max(sizeClass.virtualNanos, systemVirtualNanos);
-    sizeClass.entries.add(entry.group, entry);
+    int index = computeLevel(account);
+    // A statement of unknown size counts as typical of its level, so its rank stays constant too.
+    long rankNanos =
+        account.exceedsEstimate()
+            ? Math.max(account.getExpectedNanos(), getUpperBoundNanos(index) / 2)
+            : account.getExpectedNanos();
+    account.addCpuDemand(1, 0);
+    Level level = levels.get(index);
+    // An idle level earns no credit.
+    level.virtualNanos = Math.max(level.virtualNanos, systemVirtualNanos);
+    level.entries.add(account.getGroup(), new Entry<>(work, account, index, rankNanos));
+    size++;
   }
 
   /**
-   * Removes the next entry that may start while {@code busyCount} threads hold cores. While a short
-   * request waits, the cores may be oversubscribed, so it starts before the end of a slice.
+   * Removes the next entry that may start while {@code busyCount} threads hold cores. While one of
+   * level 0 waits, the cores may be oversubscribed, so it starts before the end of a slice.
+   *
+   * @param reservedCount the cores that long statements must leave to background threads
    */
-  @Nullable Entry<T> poll(int busyCount, int coreCount) {
-    if (busyCount >= (shortRequests.entries.isEmpty() ? coreCount : 2 * coreCount + 2)) {
+  @Nullable Entry<T> poll(int busyCount, int reservedCount) {
+    boolean mayOversubscribe = !levels.getFirst().entries.isEmpty();
+    if (busyCount >= (mayOversubscribe ? 2 * coreCount + 2 : coreCount)) {
       return null;
     }
-    SizeClass next = null;
-    for (SizeClass sizeClass : classes) {
-      if (!sizeClass.entries.isEmpty()
-          && (next == null || sizeClass.virtualNanos < next.virtualNanos)) {
-        next = sizeClass;
+    int levelCount =
+        mayOversubscribe || busyCount + reservedCount < coreCount
+            ? levels.size()
+            : CpuPolicy.LONG_LEVEL;
+    Level next = null;
+    for (int index = 0; index < levelCount; index++) {
+      Level level = levels.get(index);
+      if (!level.entries.isEmpty() && (next == null || level.virtualNanos < next.virtualNanos)) {
+        next = level;
       }
     }
     if (next == null) {
       return null;
     }
     systemVirtualNanos = Math.max(systemVirtualNanos, next.virtualNanos);
-    return forgetEntry(next.entries.poll());
-  }
-
-  private @Nullable Entry<T> forgetEntry(@Nullable Entry<T> entry) {
-    if (entry != null) {
-      entry.timer.endWait();
-      if (entry.attainedNanos < CpuPolicy.LONG_REQUEST_NANOS) {
-        newRequests.remove(entry.group);
-      }
-    }
+    Entry<T> entry = requireNonNull(next.entries.poll());
+    forgetEntry(entry);
     return entry;
   }
 
-  /** Returns the groups of the waiting requests that are not long. */
-  Multiset<WorkloadGroup> getNewRequests() {
-    return newRequests;
+  private void forgetEntry(Entry<T> entry) {
+    entry.account.addCpuDemand(-1, 0);
+    size--;
   }
 
-  /** Returns the number of waiting requests, except the long ones of other groups. */
-  int countCompetitors(WorkloadGroup group) {
-    return newRequests.size() + longRequests.entries.countItems(group);
+  /** Returns the number of entries in the first {@code levelCount} levels. */
+  int countEntries(int levelCount) {
+    return IntStream.range(0, levelCount).map(index -> levels.get(index).entries.size()).sum();
   }
 
-  /** Charges a turn that began when its request had had {@code attainedNanos}. */
-  void chargeService(WorkloadGroup group, long attainedNanos, long nanos) {
-    SizeClass sizeClass = selectClass(attainedNanos);
-    sizeClass.entries.chargeService(group, (double) nanos);
-    sizeClass.virtualNanos =
+  int countEntries(int levelCount, WorkloadGroup group) {
+    return IntStream.range(0, levelCount)
+        .map(index -> levels.get(index).entries.countItems(group))
+        .sum();
+  }
+
+  /** Charges a turn that began in the level with {@code index}. */
+  void chargeService(WorkloadGroup group, int index, long nanos) {
+    Level level = levels.get(index);
+    level.entries.chargeService(group, (double) nanos);
+    level.virtualNanos =
         Math.min(
-            sizeClass.virtualNanos + nanos / sizeClass.weight,
-            systemVirtualNanos + CpuPolicy.MAX_CLASS_DEBT_NANOS);
+            level.virtualNanos + nanos / level.weight,
+            systemVirtualNanos + CpuPolicy.MAX_LEVEL_DEBT_NANOS);
   }
 
   void removeIf(Predicate<T> condition) {
-    for (SizeClass sizeClass : classes) {
-      sizeClass.entries.removeIf(entry -> condition.test(entry.work) && forgetEntry(entry) != null);
+    for (Level level : levels) {
+      level.entries.removeIf(entry -> {
+        boolean isRemoved = condition.test(entry.work);
+        if (isRemoved) {
+          forgetEntry(entry);
+        }
+        return isRemoved;
+      });
     }
   }
 
   int size() {
-    return shortRequests.entries.size()
-        + mediumRequests.entries.size()
-        + longRequests.entries.size();
+    return size;
   }
 }

@@ -1,15 +1,31 @@
 package dev.skipline.core.task;
 
+import dev.skipline.core.codec.Tag;
+
 /**
  * Identifies the work that a request belongs to, on every node that takes part in it.
  *
  * @param queryId random, and the same in all requests of one statement
  * @param remainingMillis the time from the creation of this record to the deadline, or {@link
  *     #NO_DEADLINE}. It is relative because the clocks of nodes differ.
+ * @param usedNanos the CPU time per node that the statement has had before this request
+ * @param expectedNanos the least CPU time per node that it is expected to have had at the end of
+ *     its current scan; 0 if unknown
  */
 public record TaskContext(
-    long queryId, WorkloadGroup workloadGroup, long remainingMillis, long semanticsVersion) {
+    long queryId,
+    WorkloadGroup workloadGroup,
+    long remainingMillis,
+    long semanticsVersion,
+    @Tag(Tag.FIRST_HINT) long usedNanos,
+    long expectedNanos) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** Creates the context of work of unknown size. */
+  public TaskContext(
+      long queryId, WorkloadGroup workloadGroup, long remainingMillis, long semanticsVersion) {
+    this(queryId, workloadGroup, remainingMillis, semanticsVersion, 0, 0);
+  }
 
   /** Returns whether the deadline has passed {@code elapsedMillis} after the record arrived. */
   public boolean isExpiredAfter(long elapsedMillis) {

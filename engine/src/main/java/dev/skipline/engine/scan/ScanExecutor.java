@@ -19,8 +19,6 @@ import java.util.function.Function;
 
 /** Runs a storage node's scan requests. Thread-safe. */
 public final class ScanExecutor implements AutoCloseable {
-  private static final int MAX_SMALL_REQUEST_CHUNKS = 64;
-
   private final CpuScheduler scheduler;
   private final PrefetchPool prefetchPool = new PrefetchPool();
   private final int maxRequestCount;
@@ -49,12 +47,8 @@ public final class ScanExecutor implements AutoCloseable {
       ScanOutput output,
       ScanOptions options,
       Function<FileId, Segment> segments) {
-    int chunkCount = 0;
-    for (List<SegmentScan> scans : resultGroups) {
-      chunkCount += ResultGroup.countChunks(scans);
-    }
-    // Large requests are refused first, so that they cannot lock out lookups.
-    int limit = chunkCount <= MAX_SMALL_REQUEST_CHUNKS ? maxRequestCount : maxRequestCount / 2;
+    // Long statements are refused first, so that they cannot lock out lookups.
+    int limit = scheduler.isLongRequest(options.account()) ? maxRequestCount / 2 : maxRequestCount;
     if (activeJobs.size() - coldJobCount.get() >= limit) {
       return CompletableFuture.failedFuture(
           SqlException.of(

@@ -3,6 +3,7 @@ package dev.skipline.ingest.worker;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryHolder;
+import dev.skipline.core.task.CpuScheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -95,7 +96,7 @@ final class WorkExecutor implements AutoCloseable, MemoryHolder {
       QueuedTask task = queue.remove();
       threads.execute(() -> {
         try {
-          task.body.run();
+          CpuScheduler.getShared().runInBackground(task.body);
         } finally {
           finishTask(task);
         }

@@ -8,6 +8,7 @@ import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.task.TaskUsage;
 import dev.skipline.core.task.WorkloadGroup;
 import java.util.List;
 import java.util.Queue;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,15 @@ public final class QueryContext {
   private final QueryStatistics statistics;
   private final Queue<String> notices = new ConcurrentLinkedQueue<>();
   private final Cancellation cancellation = new Cancellation();
+  private final RowReadLimit rowReadLimit = new RowReadLimit(cancellation);
   private final long startNanos = System.nanoTime();
   private final long timeoutMillis;
   private final ResourceAccount account;
   private final Set<Authorization> authorizations = ConcurrentHashMap.newKeySet();
   private volatile @Nullable String userName;
+  private volatile long expectedNanos;
+  private volatile Consumer<TaskUsage> usageListener = _ -> {};
+  private volatile boolean hasReturnedRows;
 
   public QueryContext(boolean pruningEnabled, boolean cacheEnabled, MemoryBudget memory) {
     this(pruningEnabled, cacheEnabled, memory, 0, WorkloadGroup.DEFAULT);
@@ -114,7 +120,43 @@ public final class QueryContext {
         statistics.getQueryId(),
         account.getGroup(),
         getRemainingMillis(),
-        SemanticsVersion.CURRENT);
+        SemanticsVersion.CURRENT,
+        getUsedNanos(),
+        expectedNanos);
+  }
+
+  /** Returns {@link TaskContext#usedNanos}. */
+  public long getUsedNanos() {
+    return statistics.getCount(QueryStatistics.Counter.STORAGE_CPU_NANOS)
+        / Math.max(1, statistics.getContactedNodeCount());
+  }
+
+  /** Sets {@link TaskContext#expectedNanos}. */
+  public void setExpectedNanos(long nanos) {
+    expectedNanos = nanos;
+  }
+
+  /** Replaces the receiver of {@link #recordUsage}, which must not block. */
+  public void setUsageListener(Consumer<TaskUsage> listener) {
+    usageListener = listener;
+  }
+
+  /** Takes a node's report on one of the statement's requests, on any thread. */
+  public void recordUsage(TaskUsage usage) {
+    rowReadLimit.checkReportedRows(statistics.getCount(QueryStatistics.Counter.ROWS_READ));
+    usageListener.accept(usage);
+  }
+
+  public RowReadLimit getRowReadLimit() {
+    return rowReadLimit;
+  }
+
+  public boolean hasReturnedRows() {
+    return hasReturnedRows;
+  }
+
+  public void markRowsReturned() {
+    hasReturnedRows = true;
   }
 
   public Cancellation getCancellation() {
@@ -140,5 +182,10 @@ public final class QueryContext {
   /** Waits for {@code future}, and throws its failure or the reason of a cancellation. */
   public <T> T awaitResult(CompletableFuture<T> future) {
     return cancellation.awaitResult(future);
+  }
+
+  /** Also counts the time as {@code wait}. */
+  public <T> T awaitResult(CompletableFuture<T> future, ElapsedTime.Wait wait) {
+    return statistics.getElapsedTime().measureWait(wait, () -> awaitResult(future));
   }
 }

@@ -62,6 +62,7 @@ public final class QueryStatistics {
 
   private final long startNanos = System.nanoTime();
   private final LongSupplier brokerCpuNanos;
+  private final ElapsedTime elapsedTime = new ElapsedTime();
   private final List<StageProfile> stages = new ArrayList<>();
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private final BitSet contactedNodes = new BitSet();
@@ -78,6 +79,10 @@ public final class QueryStatistics {
   /** Returns the random number that identifies the statement on every node. */
   public long getQueryId() {
     return queryId;
+  }
+
+  public ElapsedTime getElapsedTime() {
+    return elapsedTime;
   }
 
   /** Returns the profile of a stage that starts now. */
@@ -157,6 +162,7 @@ public final class QueryStatistics {
       }
     }
     figures.put("storage_queue_ms", toMillis(sumStorageQueueNanos()));
+    figures.putAll(elapsedTime.listFigures());
     figures.put("stages", listStageFigures());
     return figures;
   }
