@@ -44,6 +44,7 @@ public final class Router {
       Caffeine.newBuilder().maximumSize(1000).expireAfterWrite(Duration.ofMinutes(10)).build();
 
   private volatile CatalogState state = CatalogState.EMPTY;
+  private volatile int featureLevel;
   private volatile Map<Integer, RoutedNode> nodes = Map.of();
   private volatile Map<Integer, String> zonesByNodeId = Map.of();
   private final LoadMonitor loadMonitor = new LoadMonitor(() -> nodes.values());
@@ -62,7 +63,11 @@ public final class Router {
   }
 
   public int getFeatureLevel() {
-    return state.featureLevel();
+    return featureLevel;
+  }
+
+  public void setFeatureLevel(int level) {
+    featureLevel = level;
   }
 
   /** Follows the catalog; one thread calls it, in position order. */
@@ -71,6 +76,7 @@ public final class Router {
       updateNodes(newState.nodes().values());
     }
     state = newState;
+    setFeatureLevel(newState.featureLevel());
   }
 
   public void updateNodes(Collection<StorageNodeInfo> members) {
@@ -170,7 +176,8 @@ public final class Router {
     return (long) Math.exp(logTypicalLatencyNanos);
   }
 
-  public void recordLatency(RoutedNode node, long startNanos) {
+  /** Records a request that has used {@code cpuNanos} of CPU time since {@code startNanos}. */
+  public void recordLatency(RoutedNode node, long startNanos, long cpuNanos) {
     long nowNanos = System.nanoTime();
     double logRatio =
         Math.log((double) Math.max(RoutingPolicy.MIN_LATENCY_NANOS, nowNanos - startNanos));
@@ -178,11 +185,13 @@ public final class Router {
       logRatio -= logTypicalLatencyNanos;
       logTypicalLatencyNanos += RoutingPolicy.CLUSTER_LATENCY_SMOOTHING * logRatio;
     }
-    node.recordSlowdown(logRatio, nowNanos);
+    node.recordLatency(nowNanos - startNanos, cpuNanos, nowNanos);
     updateExcessPenalties(nowNanos);
   }
 
-  /** Compares each node's sustained CPU use with the mean, at most once per interval. */
+  /**
+   * Compares each node's delays and sustained CPU use with the others', at most once per interval.
+   */
   synchronized void updateExcessPenalties(long nowNanos) {
     long elapsedNanos = nowNanos - balanceNanos;
     if (elapsedNanos < RoutingPolicy.BALANCE_INTERVAL_NANOS) {
@@ -190,6 +199,7 @@ public final class Router {
     }
     balanceNanos = nowNanos;
     List<RoutedNode> liveNodes = nodes.values().stream().filter(node -> !node.isDown()).toList();
+    DelayMeter.compareMeters(liveNodes.stream().map(RoutedNode::getDelayMeter).toList(), nowNanos);
     double utilizationSum = 0;
     double warmthSum = 0;
     for (RoutedNode node : liveNodes) {
