@@ -1,5 +1,7 @@
 package dev.skipline.integration;
 
+import java.util.List;
+import java.io.OutputStream;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,7 +69,7 @@ class WorkloadGroupTest {
       assertThat(queryRows(ann, show)).containsExactly("2min|off|7s");
     }
     assertThat(cluster.queryRows("SELECT * FROM system.workload_groups WHERE name = 'reports'"))
-        .containsExactly("reports|300|50|-1|0|skipline.cache=off, statement_timeout=5min");
+        .containsExactly("reports|300|50|-1|0|skipline.cache=off, statement_timeout=5min|-1|-1");
     assertThat(
             cluster.queryRows(
                 "SELECT query FROM system.queries WHERE query LIKE 'CREATE USER ann%'"))
@@ -80,6 +82,63 @@ class WorkloadGroupTest {
     try (Connection ann = connect("broker-2", "ann")) {
       assertThat(queryRows(ann, show)).containsExactly("0|on|7s");
     }
+  }
+
+  @Test
+  void rowLimitsApplyToEachStatementOfAMember() throws Exception {
+    cluster.executeSql("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 5000) AS s(n)");
+    cluster.executeSql(
+        "CREATE WORKLOAD GROUP limited WITH (max_rows_read = 5000, max_rows_returned = 10)");
+    cluster.executeSql("CREATE USER dan PASSWORD 'secret' WORKLOAD GROUP limited");
+    cluster.executeSql("GRANT READ TO dan");
+    String twoScans =
+        "SELECT sum(n % 2) FROM numbers UNION ALL SELECT sum(n % 5) FROM numbers ORDER BY 1";
+    try (Connection dan = connect("broker-1", "dan")) {
+      assertThat(queryRows(dan, "SELECT sum(n % 3) FROM numbers")).containsExactly("5001");
+      executeSql(dan, "SET skipline.cache = off");
+      assertFails("53400", () -> queryRows(dan, twoScans));
+
+      assertThat(queryRows(dan, "SELECT n FROM numbers WHERE n <= 10")).hasSize(10);
+      String elevenRows = "SELECT n FROM numbers WHERE n <= 11";
+      assertFails("53400", () -> queryRows(dan, elevenRows));
+      for (String format : List.of("csv", "parquet")) {
+        String copy = "COPY (%s) TO STDOUT WITH (FORMAT %s)".formatted(elevenRows, format);
+        assertFails(
+            "53400",
+            () -> dan.unwrap(PGConnection.class).getCopyAPI().copyOut(copy, OutputStream.nullOutputStream()));
+      }
+      assertFails(
+          "53400",
+          () -> executeSql(dan, "BEGIN; DECLARE c CURSOR FOR " + elevenRows + "; FETCH 6 c; FETCH 6 c"));
+      executeSql(dan, "ROLLBACK");
+      assertThat(queryRows(dan, "EXPLAIN ANALYZE " + elevenRows)).hasSizeGreaterThan(10);
+      assertThat(queryRows(dan, "SELECT typname FROM pg_type")).hasSizeGreaterThan(10);
+
+      cluster.executeSql(
+          "ALTER WORKLOAD GROUP limited WITH (max_rows_read = 9000000000, max_rows_returned = -1)");
+      assertThat(queryRows(dan, twoScans)).containsExactly("2500", "10000");
+      assertThat(queryRows(dan, elevenRows)).hasSize(11);
+    }
+    assertFails(
+        "22023", () -> cluster.executeSql("ALTER WORKLOAD GROUP limited WITH (max_rows_read = -2)"));
+  }
+
+  @Test
+  void elapsedTimesAddUpToTheDuration() throws Exception {
+    cluster.executeSql("CREATE TABLE timed AS SELECT n FROM generate_series(1, 5000) AS s(n)");
+    cluster.queryRows("SELECT sum(n % 7), pg_sleep(0.2) FROM timed");
+    assertThat(
+            cluster.queryRows(
+                """
+                SELECT abs(elapsed_client_ms + elapsed_admission_ms + elapsed_catalog_ms
+                    + elapsed_shared_result_ms + elapsed_node_queue_ms + elapsed_node_disk_ms
+                    + elapsed_node_run_ms + elapsed_network_ms + elapsed_broker_ms
+                    - duration_ms) < duration_ms / 2,
+                  elapsed_catalog_ms > 0, elapsed_node_run_ms > 0, elapsed_network_ms > 0,
+                  elapsed_broker_ms >= 200
+                FROM system.queries WHERE query LIKE 'SELECT sum(n % 7)%'
+                """))
+        .containsExactly("t|t|t|t|t");
   }
 
   @Test

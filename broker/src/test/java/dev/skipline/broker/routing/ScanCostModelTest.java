@@ -55,13 +55,17 @@ class ScanCostModelTest {
   }
 
   @Test
-  void newShapeIsExpectedToReadTheDiskIfOthersDo() {
+  void leastCostNeedsEvidence() {
     ScanCostModel model = new ScanCostModel();
-    ScanCostModel.Scan unknown = new ScanCostModel.Scan(3, 4, 1_000_000, 0);
-    assertThat(model.estimateCost(unknown).diskNanos()).isZero();
-    model.recordCost(
-        new ScanCostModel.Scan(1, 2, 2_000_000, 0), new ScanCostModel.Cost(1, 0, 80_000_000));
-    assertThat(model.estimateCost(unknown).diskNanos()).isBetween(39_000_000L, 41_000_000L);
+    ScanCostModel.Scan scan = new ScanCostModel.Scan(1, 2, 1_000_000, 0);
+    assertThat(model.estimateLeastCost(scan, 0).cpuNanos()).isZero();
+    assertThat(model.estimateLeastCost(scan, 1000).cpuNanos()).isEqualTo(1000);
+    model.recordCost(scan, new ScanCostModel.Cost(1, 2000, 0));
+    model.recordCost(scan, new ScanCostModel.Cost(1, 9000, 5000));
+    assertThat(model.estimateLeastCost(scan, 0).cpuNanos()).isEqualTo(2000);
+    assertThat(model.estimateLeastCost(scan, 0).diskNanos()).isZero();
+    assertThat(model.estimateLeastCost(new ScanCostModel.Scan(1, 2, 1L << 40, 0), 0).cpuNanos())
+        .isEqualTo(8000);
   }
 
   @Test

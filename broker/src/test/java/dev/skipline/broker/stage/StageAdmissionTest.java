@@ -70,7 +70,7 @@ class StageAdmissionTest {
 
   private void fillWindow() {
     largeStatement =
-        admission.acquirePermit(ReadCluster.createContext(), new WorkCost(0, 0, Long.MAX_VALUE));
+        admission.acquirePermit(ReadCluster.createContext(), new WorkCost(0, 0, Long.MAX_VALUE, 0));
   }
 
   private List<ScanTask> planTasks(Filter filter) {

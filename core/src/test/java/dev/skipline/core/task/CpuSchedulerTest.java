@@ -124,26 +124,6 @@ class CpuSchedulerTest {
   }
 
   @Test
-  void longRequestGetsItsShareBesideEndlessShorterOnes() {
-    RunQueue<String> queue = new RunQueue<>();
-    Map<String, ResourceAccount> accounts =
-        Map.of(
-            "short", createAccount(WorkloadGroup.DEFAULT, 0),
-            "medium", createAccount(WorkloadGroup.DEFAULT, CpuPolicy.MEDIUM_REQUEST_NANOS),
-            "long", createAccount(WorkloadGroup.DEFAULT, ONE_SECOND));
-    accounts.forEach((name, account) -> queue.add(account, name));
-    Multiset<String> turns = HashMultiset.create();
-    for (int turn = 0; turn < 1700; turn++) {
-      RunQueue.Entry<String> entry = queue.poll(0, 1);
-      turns.add(entry.work());
-      queue.chargeService(entry.group(), entry.attainedNanos(), CpuPolicy.SLICE_NANOS);
-      queue.add(accounts.get(entry.work()), entry.work());
-    }
-    assertThat(turns.count("medium")).isBetween(395, 405);
-    assertThat(turns.count("long")).isBetween(95, 105);
-  }
-
-  @Test
   void longRequestsOfAnotherGroupDoNotPreventParallelism() {
     CpuScheduler twoCores = new CpuScheduler(2);
     ResourceAccount heavy = createAccount(WorkloadGroup.ofUser("heavy"), ONE_SECOND);

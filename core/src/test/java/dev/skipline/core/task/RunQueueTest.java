@@ -1,0 +1,75 @@
+package dev.skipline.core.task;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RunQueueTest {
+  private static final int CORE_COUNT = 4;
+  private static final long MILLISECOND = 1_000_000;
+
+  private final RunQueue<String> queue = new RunQueue<>(CORE_COUNT);
+
+  private void addStatement(String name, long usedMillis, long expectedMillis) {
+    queue.add(
+        new ResourceAccount(
+            WorkloadGroup.DEFAULT, usedMillis * MILLISECOND, expectedMillis * MILLISECOND),
+        name);
+  }
+
+  /** Runs a slice of the next entry, and queues it again unless it has reached {@code endNanos}. */
+  private RunQueue.Entry<String> runSlice(long endNanos) {
+    RunQueue.Entry<String> entry = requireNonNull(queue.poll(0, 0));
+    queue.chargeService(entry.account().getGroup(), entry.level(), CpuPolicy.SLICE_NANOS);
+    if (endNanos != Long.MAX_VALUE) {
+      entry.account().addCoreNanos(CpuPolicy.SLICE_NANOS);
+    }
+    if (entry.account().getCoreNanos() < endNanos) {
+      queue.add(entry.account(), entry.work());
+    }
+    return entry;
+  }
+
+  @Test
+  void longStatementGetsItsShareBesideEndlessShorterOnes() {
+    addStatement("short", 0, 0);
+    addStatement("demoted by its earlier requests", 10, 0);
+    addStatement("known to be long", 0, 1000);
+    Multiset<String> turns = HashMultiset.create();
+    for (int turn = 0; turn < 1090; turn++) {
+      turns.add(runSlice(Long.MAX_VALUE).work());
+    }
+    assertThat(turns.count("demoted by its earlier requests")).isBetween(265, 275);
+    assertThat(turns.count("known to be long")).isBetween(9, 11);
+  }
+
+  @Test
+  void statementsOfALevelRunToCompletionSmallestAndOldestFirst() {
+    addStatement("large", 0, 300);
+    addStatement("unknown", 80, 0);
+    addStatement("small and old", 0, 100);
+    addStatement("small and new", 0, 100);
+    List<String> turns = new ArrayList<>();
+    while (queue.size() > 0) {
+      String name = runSlice(90 * MILLISECOND).work();
+      if (turns.isEmpty() || !turns.getLast().equals(name)) {
+        turns.add(name);
+      }
+    }
+    assertThat(turns).containsExactly("small and old", "small and new", "unknown", "large");
+  }
+
+  @Test
+  void onlyLongStatementsLeaveCoresToBackgroundThreads() {
+    addStatement("long", 0, 1000);
+    assertThat(queue.poll(CORE_COUNT - 1, 1)).isNull();
+    addStatement("medium", 0, 10);
+    assertThat(requireNonNull(queue.poll(CORE_COUNT - 1, 1)).work()).isEqualTo("medium");
+    assertThat(requireNonNull(queue.poll(CORE_COUNT - 2, 1)).work()).isEqualTo("long");
+  }
+}
