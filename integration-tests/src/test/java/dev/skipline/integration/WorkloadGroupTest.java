@@ -1,19 +1,19 @@
 package dev.skipline.integration;
 
-import java.util.List;
-import java.io.OutputStream;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataOutputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -89,38 +89,44 @@ class WorkloadGroupTest {
     cluster.executeSql("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 5000) AS s(n)");
     cluster.executeSql(
         "CREATE WORKLOAD GROUP limited WITH (max_rows_read = 5000, max_rows_returned = 10)");
-    cluster.executeSql("CREATE USER dan PASSWORD 'secret' WORKLOAD GROUP limited");
-    cluster.executeSql("GRANT READ TO dan");
+    cluster.executeSql("CREATE USER fay PASSWORD 'secret' WORKLOAD GROUP limited");
+    cluster.executeSql("GRANT READ TO fay");
     String twoScans =
         "SELECT sum(n % 2) FROM numbers UNION ALL SELECT sum(n % 5) FROM numbers ORDER BY 1";
-    try (Connection dan = connect("broker-1", "dan")) {
-      assertThat(queryRows(dan, "SELECT sum(n % 3) FROM numbers")).containsExactly("5001");
-      executeSql(dan, "SET skipline.cache = off");
-      assertFails("53400", () -> queryRows(dan, twoScans));
+    try (Connection fay = connect("broker-1", "fay")) {
+      assertThat(queryRows(fay, "SELECT sum(n % 3) FROM numbers")).containsExactly("5001");
+      executeSql(fay, "SET skipline.cache = off");
+      assertFails("53400", () -> queryRows(fay, twoScans));
 
-      assertThat(queryRows(dan, "SELECT n FROM numbers WHERE n <= 10")).hasSize(10);
+      assertThat(queryRows(fay, "SELECT n FROM numbers WHERE n <= 10")).hasSize(10);
       String elevenRows = "SELECT n FROM numbers WHERE n <= 11";
-      assertFails("53400", () -> queryRows(dan, elevenRows));
+      assertFails("53400", () -> queryRows(fay, elevenRows));
       for (String format : List.of("csv", "parquet")) {
         String copy = "COPY (%s) TO STDOUT WITH (FORMAT %s)".formatted(elevenRows, format);
         assertFails(
             "53400",
-            () -> dan.unwrap(PGConnection.class).getCopyAPI().copyOut(copy, OutputStream.nullOutputStream()));
+            () ->
+                fay.unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut(copy, OutputStream.nullOutputStream()));
       }
       assertFails(
           "53400",
-          () -> executeSql(dan, "BEGIN; DECLARE c CURSOR FOR " + elevenRows + "; FETCH 6 c; FETCH 6 c"));
-      executeSql(dan, "ROLLBACK");
-      assertThat(queryRows(dan, "EXPLAIN ANALYZE " + elevenRows)).hasSizeGreaterThan(10);
-      assertThat(queryRows(dan, "SELECT typname FROM pg_type")).hasSizeGreaterThan(10);
+          () ->
+              executeSql(
+                  fay, "BEGIN; DECLARE c CURSOR FOR " + elevenRows + "; FETCH 6 c; FETCH 6 c"));
+      executeSql(fay, "ROLLBACK");
+      assertThat(queryRows(fay, "EXPLAIN ANALYZE " + elevenRows)).hasSizeGreaterThan(10);
+      assertThat(queryRows(fay, "SELECT typname FROM pg_type")).hasSizeGreaterThan(10);
 
       cluster.executeSql(
           "ALTER WORKLOAD GROUP limited WITH (max_rows_read = 9000000000, max_rows_returned = -1)");
-      assertThat(queryRows(dan, twoScans)).containsExactly("2500", "10000");
-      assertThat(queryRows(dan, elevenRows)).hasSize(11);
+      assertThat(queryRows(fay, twoScans)).containsExactly("2500", "10000");
+      assertThat(queryRows(fay, elevenRows)).hasSize(11);
     }
     assertFails(
-        "22023", () -> cluster.executeSql("ALTER WORKLOAD GROUP limited WITH (max_rows_read = -2)"));
+        "22023",
+        () -> cluster.executeSql("ALTER WORKLOAD GROUP limited WITH (max_rows_read = -2)"));
   }
 
   @Test

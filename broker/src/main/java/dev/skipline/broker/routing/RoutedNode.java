@@ -82,10 +82,6 @@ public final class RoutedNode {
     return nowNanos - loadNanos;
   }
 
-  int getRequestCount() {
-    return requestsInFlight.get();
-  }
-
   /** Returns whether the catalog considers the node down and this broker has just failed too. */
   public boolean isLost() {
     return down

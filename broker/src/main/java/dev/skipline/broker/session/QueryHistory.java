@@ -1,6 +1,5 @@
 package dev.skipline.broker.session;
 
-import java.util.ArrayList;
 import static dev.skipline.broker.pgcatalog.ComputedTable.createRow;
 
 import dev.skipline.broker.pgcatalog.ComputedTable;
@@ -11,6 +10,7 @@ import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.database.StageProfile;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -2,6 +2,7 @@ package dev.skipline.core.task;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunQueue<T> {
   /** The shares of the levels while all wait. */
-  private static final List<Integer> LEVEL_WEIGHTS = List.of(81, 27, 9, 3, 1, 1, 1, 1);
+  private static final List<Integer> LEVEL_WEIGHTS = List.of(81, 27, 9, 3, 1);
 
   record Entry<T>(T work, ResourceAccount account, int level, long rankNanos) {}
 
@@ -48,24 +49,31 @@ final class RunQueue<T> {
 
   /** Thread-safe. */
   int computeLevel(ResourceAccount account) {
-    long sizeNanos = account.getSizeNanos();
-    int level = 0;
-    while (level < LEVEL_WEIGHTS.size() - 1 && sizeNanos >= getUpperBoundNanos(level)) {
-      level++;
-    }
-    return level;
+    return Math.min(LEVEL_WEIGHTS.size() - 1, computeSizeClass(account));
   }
 
-  private long getUpperBoundNanos(int level) {
-    return firstLevelNanos * Math.powExact(CpuPolicy.LEVEL_SIZE_RATIO, level);
+  /** Returns the level that the statement would have if there were no last one. */
+  private int computeSizeClass(ResourceAccount account) {
+    long sizeNanos = account.getSizeNanos();
+    int sizeClass = 0;
+    while (sizeNanos > getUpperBoundNanos(sizeClass)) {
+      sizeClass++;
+    }
+    return sizeClass;
+  }
+
+  private long getUpperBoundNanos(int sizeClass) {
+    return LongMath.saturatedMultiply(
+        firstLevelNanos, LongMath.saturatedPow(CpuPolicy.LEVEL_SIZE_RATIO, sizeClass));
   }
 
   void add(ResourceAccount account, T work) {
     int index = computeLevel(account);
-    // A statement of unknown size counts as typical of its level, so its rank stays constant too.
+    // A statement of unknown size counts as typical of its class, so its rank rarely changes.
     long rankNanos =
         account.exceedsEstimate()
-            ? Math.max(account.getExpectedNanos(), getUpperBoundNanos(index) / 2)
+            ? Math.max(
+                account.getExpectedNanos(), getUpperBoundNanos(computeSizeClass(account)) / 2)
             : account.getExpectedNanos();
     account.addCpuDemand(1, 0);
     Level level = levels.get(index);

@@ -51,7 +51,7 @@ class RunQueueTest {
   @Test
   void statementsOfALevelRunToCompletionSmallestAndOldestFirst() {
     addStatement("large", 0, 300);
-    addStatement("unknown", 80, 0);
+    addStatement("unknown", 81, 0);
     addStatement("small and old", 0, 100);
     addStatement("small and new", 0, 100);
     List<String> turns = new ArrayList<>();
