@@ -89,24 +89,24 @@ class WorkloadGroupTest {
     cluster.executeSql("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 5000) AS s(n)");
     cluster.executeSql(
         "CREATE WORKLOAD GROUP limited WITH (max_rows_read = 5000, max_rows_returned = 10)");
-    cluster.executeSql("CREATE USER fay PASSWORD 'secret' WORKLOAD GROUP limited");
-    cluster.executeSql("GRANT READ TO fay");
+    cluster.executeSql("CREATE USER rex PASSWORD 'secret' WORKLOAD GROUP limited");
+    cluster.executeSql("GRANT READ TO rex");
     String twoScans =
         "SELECT sum(n % 2) FROM numbers UNION ALL SELECT sum(n % 5) FROM numbers ORDER BY 1";
-    try (Connection fay = connect("broker-1", "fay")) {
-      assertThat(queryRows(fay, "SELECT sum(n % 3) FROM numbers")).containsExactly("5001");
-      executeSql(fay, "SET skipline.cache = off");
-      assertFails("53400", () -> queryRows(fay, twoScans));
+    try (Connection rex = connect("broker-1", "rex")) {
+      assertThat(queryRows(rex, "SELECT sum(n % 3) FROM numbers")).containsExactly("5001");
+      executeSql(rex, "SET skipline.cache = off");
+      assertFails("53400", () -> queryRows(rex, twoScans));
 
-      assertThat(queryRows(fay, "SELECT n FROM numbers WHERE n <= 10")).hasSize(10);
+      assertThat(queryRows(rex, "SELECT n FROM numbers WHERE n <= 10")).hasSize(10);
       String elevenRows = "SELECT n FROM numbers WHERE n <= 11";
-      assertFails("53400", () -> queryRows(fay, elevenRows));
+      assertFails("53400", () -> queryRows(rex, elevenRows));
       for (String format : List.of("csv", "parquet")) {
         String copy = "COPY (%s) TO STDOUT WITH (FORMAT %s)".formatted(elevenRows, format);
         assertFails(
             "53400",
             () ->
-                fay.unwrap(PGConnection.class)
+                rex.unwrap(PGConnection.class)
                     .getCopyAPI()
                     .copyOut(copy, OutputStream.nullOutputStream()));
       }
@@ -114,15 +114,15 @@ class WorkloadGroupTest {
           "53400",
           () ->
               executeSql(
-                  fay, "BEGIN; DECLARE c CURSOR FOR " + elevenRows + "; FETCH 6 c; FETCH 6 c"));
-      executeSql(fay, "ROLLBACK");
-      assertThat(queryRows(fay, "EXPLAIN ANALYZE " + elevenRows)).hasSizeGreaterThan(10);
-      assertThat(queryRows(fay, "SELECT typname FROM pg_type")).hasSizeGreaterThan(10);
+                  rex, "BEGIN; DECLARE c CURSOR FOR " + elevenRows + "; FETCH 6 c; FETCH 6 c"));
+      executeSql(rex, "ROLLBACK");
+      assertThat(queryRows(rex, "EXPLAIN ANALYZE " + elevenRows)).hasSizeGreaterThan(10);
+      assertThat(queryRows(rex, "SELECT typname FROM pg_type")).hasSizeGreaterThan(10);
 
       cluster.executeSql(
           "ALTER WORKLOAD GROUP limited WITH (max_rows_read = 9000000000, max_rows_returned = -1)");
-      assertThat(queryRows(fay, twoScans)).containsExactly("2500", "10000");
-      assertThat(queryRows(fay, elevenRows)).hasSize(11);
+      assertThat(queryRows(rex, twoScans)).containsExactly("2500", "10000");
+      assertThat(queryRows(rex, elevenRows)).hasSize(11);
     }
     assertFails(
         "22023",
