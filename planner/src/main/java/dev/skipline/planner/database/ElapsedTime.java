@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Divides a statement's elapsed time among the things that it waits for, so that the parts add up
  * to the whole. Thread-safe.
  */
+@SuppressWarnings("EnumOrdinal") // The ordinals only index private arrays.
 public final class ElapsedTime {
   /** What a statement waits for. While several apply, the time goes to the first. */
   public enum Wait {
