@@ -42,7 +42,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private final Settings settings;
   private final QueryContext context;
   private final ElapsedTime elapsedTime;
-  private final long maxReturnedRowCount;
+  private long maxReturnedRowCount = Long.MAX_VALUE;
 
   /** Held during each step, and to finish. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -75,8 +75,8 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       List<Constant> parameters,
       long parseMillis) {
     WorkloadSettings workloads = owner.getDatabase().getWorkloadSettings();
-    WorkloadSettings.Profile limits = workloads.getGroupProfile(owner.getLoginUser().name());
-    long limitMillis = limitTimeout(settings, limits);
+    long limitMillis =
+        limitTimeout(settings, workloads.getGroupProfile(owner.getLoginUser().name()));
     long timeoutMillis = limitMillis == 0 ? 0 : Math.max(1, limitMillis - parseMillis);
     this.owner = owner;
     this.settings = settings;
@@ -96,10 +96,6 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
             : owner.scheduleTask(() -> context.cancel(createTimeoutError()), timeoutMillis);
     context.setUserName(owner.getLoginUser().name());
     context.getMemory().setHolder(this);
-    context
-        .getRowReadLimit()
-        .setMaxRowCount(getRowLimit(limits, WorkloadSettings.Limit.MAX_ROWS_READ));
-    maxReturnedRowCount = getRowLimit(limits, WorkloadSettings.Limit.MAX_ROWS_RETURNED);
     elapsedTime = context.getStatistics().getElapsedTime();
     elapsedTime.beginWait(ElapsedTime.Wait.CLIENT);
   }
@@ -123,6 +119,15 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     return sessionMillis == 0 || groupMillis == 0
         ? Math.max(sessionMillis, groupMillis)
         : Math.min(sessionMillis, groupMillis);
+  }
+
+  /** The broker's settings are current only after the catalog read of a snapshot. */
+  private void readRowLimits() {
+    WorkloadSettings.Profile group =
+        getDatabase().getWorkloadSettings().getGroupProfile(owner.getLoginUser().name());
+    long maxReadRowCount = getRowLimit(group, WorkloadSettings.Limit.MAX_ROWS_READ);
+    context.getRowReadLimit().setMaxRowCount(maxReadRowCount);
+    maxReturnedRowCount = getRowLimit(group, WorkloadSettings.Limit.MAX_ROWS_RETURNED);
   }
 
   private static long getRowLimit(WorkloadSettings.Profile group, WorkloadSettings.Limit limit) {
@@ -184,6 +189,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
         latest.releaseReference();
       }
       loadVersion = snapshot.snapshot.getLoadVersion();
+      readRowLimits();
     }
     return snapshot.snapshot;
   }
