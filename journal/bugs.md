@@ -137,15 +137,15 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N41 | fixed | BrokerMemoryTest.firstAndLastValueSpillALargePartition | none | none |
 | N42 | fixed | ScanOutcomeDifferentialTest | none | a hash entry per group and value |
 | N50, N51 | fixed | OperandTypeTest (seen failing) | pass | a view whose comparison binds differently is not used until it is created again |
-| N52 | not attempted; it needs a new stored format | OperandTypeTest (expected failure) | defect |  |
+| N52 | fixed | OperandTypeTest | none | `numeric` states are stored as text |
 | N53 | open after a failed attempt | OperandTypeTest (expected failure) | defect |  |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
-| N70 | fixed; leaders can alternate if a broker's port is closed (failed attempt) | ConnectivityMonitorTest (one expected failure) | pass | a ping per node and second |
+| N70 | fixed | ConnectivityMonitorTest | pass | a ping per node and second |
 | N71 | fixed for refused loads and rewrites; other changes not attempted | MarkerReserveTest (one expected failure) | pass |  |
 | N80 | fixed | RepairSchedulingTest.dropsSurplusReplicasWithoutAbortingMaintenance | pass | none |
 | N81 | fixed | HungDiskTest | pass | call file.pingDrive; a rewrite fails if its input's only replica stalls |
 | N82 | fixed | QueryLogTest.hungWriteBlocksNoAppendAndBoundsTheBacklog | pass | log lines can be dropped during a hang |
-| N83 | fixed for loads; readiness and spilling are open | SplitSpoolTest, HungDiskTest (one expected failure) | text passes | a thread handoff per 480 KiB of text, a few per 128 KiB of Parquet |
+| N83 | fixed | SplitSpoolTest, HungDiskTest | text passes | a thread handoff per 480 KiB of text, a few per 128 KiB of Parquet |
 | N90 | fixed | BucketRoutingTest | none | one disk serves a cold lookup |
 | N91 | fixed | NodeHealthTest.failedStartLeavesNoReadyFileOfEarlierRun | none | none |
 | N92 | fixed | DriveTest.runningNodeRefusesVolumeWithoutItsIdentity | adapted (it restarts the node), pass | a new volume needs a restart |
@@ -178,7 +178,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N280 | fixed, except on old nodes during a rolling upgrade | LoadRerunTest (seen failing), BlankInputTest (one expected failure) | none | |
 | N281 | [fixed](bugs/N281-key-spellings-and-quoted-keywords.md) | GroupKeyDifferentialTest, SqlFeatureDifferentialTest (seen failing) | pass | |
 | N282 | fixed | FailureDetectorTest (seen failing) | none | |
-| N290 | open: the advisor does not measure an aggregate's expression. A model tester found it, and made a ban stop the build. | none; the ban was checked by hand | none | |
+| N290 | fixed: expressions are timed on a sample, and a build that far exceeds its prediction is stopped. A model tester found it. | LearningTest | none | |
 | N300 | [fixed](bugs/N300-unsent-shuffle-responses.md) | ResponseWindowTest | not rerun | |
 | K1 | fixed, except for two [undetectable rollbacks](bugs/K1-no-witness.md) | MemberChangeSimulationTest, RemovedMemberTest (both seen failing; two expected failures), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
@@ -200,7 +200,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | K21 | fixed | FrameWriterTest (seen failing) | pass | |
 | K22 | fixed for a local reproduction; not repeated at scale | StageAdmissionTest (seen failing) | none | |
 | K23, K31, K34 | open | RefusedStatementTest (expected failures) | defect | |
-| K24 | open | ThreadPriorityTest (expected failure) | none | |
+| K24 | fixed | ThreadPriorityTest | none | |
 | K30, K33 | open | none | | |
 | K32 | fixed | SwitchLayoutTest (seen failing) | 5 pass | |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
