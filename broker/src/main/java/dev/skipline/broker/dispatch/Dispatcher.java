@@ -1,6 +1,5 @@
 package dev.skipline.broker.dispatch;
 
-import dev.skipline.rpc.NodeAddress;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.TaskRequest;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
@@ -68,7 +68,7 @@ public final class Dispatcher<T> implements AutoCloseable {
     }
 
     /** Makes later requests for {@code tasks} supply the arrays that {@code node} lacks. */
- default void addMissingArrays(NodeAddress node, List<T> tasks, List<String> digests) {
+    default void addMissingArrays(NodeAddress node, List<T> tasks, List<String> digests) {
       throw new IllegalStateException("the request names no arrays, but a node lacks " + digests);
     }
 
@@ -432,7 +432,8 @@ public final class Dispatcher<T> implements AutoCloseable {
         unfetched.add(attempt);
       }
       case ReadProtocol.MissingArrays missing -> {
-        protocol.addMissingArrays(attempt.node.getAddress(), attempt.getValues(), missing.digests());
+        protocol.addMissingArrays(
+            attempt.node.getAddress(), attempt.getValues(), missing.digests());
         repeatAttempt(attempt);
       }
       case ReadProtocol.Expired _ -> requeueAttempt(attempt);

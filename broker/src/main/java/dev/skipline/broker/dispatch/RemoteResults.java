@@ -120,6 +120,16 @@ public final class RemoteResults implements AutoCloseable {
     return results.values().stream().anyMatch(result -> result.held().bucketBytes() != null);
   }
 
+  /** Whether most bytes are in results whose distinct values are best split by range. */
+  public boolean hasDenseSets() {
+    return 2
+            * results.values().stream()
+                .filter(result -> result.held().hasDenseSets())
+                .mapToLong(RemoteResult::sumBytes)
+                .sum()
+        > sumBytes();
+  }
+
   public boolean hasLargeGroup() {
     return results.values().stream().anyMatch(result -> result.held().hasLargeGroup());
   }

@@ -1,27 +1,25 @@
 package dev.skipline.broker.scan;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.skipline.core.vector.LongVector;
-import dev.skipline.rpc.NodeAddress;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.planner.access.ScanTask;
+import dev.skipline.rpc.NodeAddress;
 import dev.skipline.worker.read.ReadProtocol.ArrayReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The key sets and join tables of one scan. A request names them, and supplies one only for the
@@ -42,7 +40,8 @@ final class ArraySender implements AutoCloseable {
   /** By digest, the tree of nodes in breadth-first order. */
   private final Map<String, List<NodeAddress>> receivers = new HashMap<>(0);
 
-  private final IdentityHashMap<ScanTask, Map<String, ArrayReference>> suppliedArrays = new IdentityHashMap<>(0);
+  private final IdentityHashMap<ScanTask, Map<String, ArrayReference>> suppliedArrays =
+      new IdentityHashMap<>(0);
 
   ArraySender(Map<String, VectorList> arraysByDigest, int featureLevel, MemoryBudget budget) {
     arrays = arraysByDigest;
@@ -56,12 +55,19 @@ final class ArraySender implements AutoCloseable {
       Vector elements = requireNonNull(arrays.get(digest)).getVector();
       NodeAddress parent = chooseParent(node, digest, elements);
       var reference =
-          new ArrayReference(digest, elements.estimateBytes(), parent == null ? getContent(digest, elements) : null, parent);
-      tasks.forEach(task -> suppliedArrays.computeIfAbsent(task, _ -> new HashMap<>()).put(digest, reference));
+          new ArrayReference(
+              digest,
+              elements.estimateBytes(),
+              parent == null ? getContent(digest, elements) : null,
+              parent);
+      tasks.forEach(task ->
+          suppliedArrays.computeIfAbsent(task, _ -> new HashMap<>()).put(digest, reference));
     }
   }
 
-  /** Returns null if the broker must send the array, as when {@code node} lacks it a second time. */
+  /**
+   * Returns null if the broker must send the array, as when {@code node} lacks it a second time.
+   */
   private @Nullable NodeAddress chooseParent(NodeAddress node, String digest, Vector elements) {
     List<NodeAddress> tree = receivers.computeIfAbsent(digest, _ -> new ArrayList<>());
     if (!allowsRelays
@@ -77,18 +83,25 @@ final class ArraySender implements AutoCloseable {
   }
 
   private ByteBuffer getContent(String digest, Vector elements) {
-    return contents.computeIfAbsent(digest, _ -> {
-      ByteBuffer content = TaskMemory.callScoped(() -> RecordCodec.encode(Vector.class, elements).asReadOnlyBuffer());
-      memory.addBytes(content.capacity());
-      return content;
-    });
+    return contents.computeIfAbsent(
+        digest,
+        _ -> {
+          ByteBuffer content =
+              TaskMemory.callScoped(
+                  () -> RecordCodec.encode(Vector.class, elements).asReadOnlyBuffer());
+          memory.addBytes(content.capacity());
+          return content;
+        });
   }
 
   List<ArrayReference> listReferences(List<ScanTask> tasks) {
     List<ArrayReference> references = new ArrayList<>(arrays.size());
     arrays.forEach((digest, array) -> {
       ArrayReference supplied = receivers.containsKey(digest) ? findSupplied(tasks, digest) : null;
-      references.add(supplied == null ? new ArrayReference(digest, array.getVector().estimateBytes(), null, null) : supplied);
+      references.add(
+          supplied == null
+              ? new ArrayReference(digest, array.getVector().estimateBytes(), null, null)
+              : supplied);
     });
     return references;
   }
@@ -101,7 +114,7 @@ final class ArraySender implements AutoCloseable {
         .orElse(null);
   }
 
-/** Returns the bytes of {@code references} that all requests share. */
+  /** Returns the bytes of {@code references} that all requests share. */
   static long countSharedBytes(List<ArrayReference> references) {
     long byteCount = 0;
     for (ArrayReference reference : references) {

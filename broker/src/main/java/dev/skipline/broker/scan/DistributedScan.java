@@ -1,6 +1,5 @@
 package dev.skipline.broker.scan;
 
-import dev.skipline.rpc.NodeAddress;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.skipline.broker.admission.Permit;
@@ -20,6 +19,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -29,6 +29,7 @@ import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.TaskRequest;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
@@ -465,7 +466,14 @@ public final class DistributedScan
   public boolean splitsByValue(ScanOutput.Groups groups) {
     return remoteResults.hasLargeGroup()
         && !remoteResults.hasPartitionedResult()
-        && PartialPartitioner.canSplitByValue(groups);
+        && (PartialPartitioner.canSplitByValue(groups) || splitsByStripe(groups));
+  }
+
+  /** Whether a split by value would be one by ranges. */
+  public boolean splitsByStripe(ScanOutput.Groups groups) {
+    return router.getFeatureLevel() >= GroupMerge.STRIPES_FEATURE_LEVEL
+        && PartialPartitioner.canSplitByStripe(groups)
+        && remoteResults.hasDenseSets();
   }
 
   public boolean readsIndexBuckets() {

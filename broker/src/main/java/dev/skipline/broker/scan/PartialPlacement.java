@@ -65,9 +65,12 @@ record PartialPlacement(
   /** Whether a {@link CombineTree} would hardly shrink the partials of so many rows. */
   boolean needsPartitions(long byteCount, long scannedRowCount) {
     return limitsFanIn()
-        && layout instanceof ScanOutput.Groups
+        && layout instanceof ScanOutput.Groups groups
         && byteCount
-            > scannedRowCount * (isReducible() ? MAX_VALUE_BYTES_PER_ROW : MAX_GROUP_BYTES_PER_ROW);
+            > scannedRowCount
+                * (PartialPartitioner.canSplitByStripe(groups)
+                    ? MAX_VALUE_BYTES_PER_ROW
+                    : MAX_GROUP_BYTES_PER_ROW);
   }
 
   /** Truncated partials are small already, and a partitioned merge cannot use them. */

@@ -85,7 +85,8 @@ final class ScanStage implements Stage {
             MergeLayouts.omitLookupTables(query.groups()),
             // A bucket by value has only part of each count.
             valueBucketCount > 0 ? GroupSelection.ALL : query.selection(),
-            valueBucketCount);
+            valueBucketCount,
+            valueBucketCount > 0 && scan.splitsByStripe(query.groups()));
     ScanStage stage = new ScanStage(context, () -> scan, merge);
     stage.scan = scan;
     stage.brokerPartials = brokerPartials;

@@ -157,7 +157,8 @@ class DispatcherUsageTest {
           }
 
           @Override
-          public void addMissingArrays(NodeAddress node, List<StoredFile> tasks, List<String> digests) {
+          public void addMissingArrays(
+              NodeAddress node, List<StoredFile> tasks, List<String> digests) {
             laterReply = new CompletableFuture<>();
             firstReply.complete(
                 new Reply(

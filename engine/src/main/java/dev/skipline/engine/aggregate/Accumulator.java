@@ -55,7 +55,9 @@ interface Accumulator {
     return false;
   }
 
-  /** Returns state columns with a group for each row. They may share the arrays of {@code values}. */
+  /**
+   * Returns state columns with a group for each row. They may share the arrays of {@code values}.
+   */
   default List<Vector> buildRowStates(Batch values) {
     throw new UnsupportedOperationException("the state of one row needs an accumulator");
   }

@@ -153,18 +153,21 @@ public final class Aggregator implements AutoCloseable {
   /** Whether {@link #buildRowPartials} can be called. */
   public boolean hasRowStates() {
     return !mergesInput
-        && states.stream().allMatch(state -> state.accumulator.hasRowStates() && state.input.filter().equals(Expression.TRUE));
+        && states.stream()
+            .allMatch(state ->
+                state.accumulator.hasRowStates() && state.input.filter().equals(Expression.TRUE));
   }
 
   /**
-   * Like {@link #addInput}, but returns a partial batch with a group for each row, and adds none. The
-   * batch may share the arrays of {@code columns}, or be in {@link ScratchArrays}.
+   * Like {@link #addInput}, but returns a partial batch with a group for each row, and adds none.
+   * The batch may share the arrays of {@code columns}, or be in {@link ScratchArrays}.
    */
   public Batch buildRowPartials(IntFunction<Vector> columns, int rowCount) {
     List<Vector> partials = new ArrayList<>(evaluateAll(keys, columns, rowCount).columns());
     for (int i = 0; i < serializedStates.size(); i++) {
       State state = states.get(serializedStates.getInt(i));
-      partials.addAll(state.accumulator.buildRowStates(evaluateAll(state.input.values(), columns, rowCount)));
+      partials.addAll(
+          state.accumulator.buildRowStates(evaluateAll(state.input.values(), columns, rowCount)));
     }
     return new Batch(rowCount, partials);
   }

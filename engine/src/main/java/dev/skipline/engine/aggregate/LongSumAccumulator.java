@@ -165,7 +165,10 @@ final class LongSumAccumulator implements Accumulator {
       sums = ScratchArrays.takeUninitializedLongs(rowCount);
       DenseKernels.replaceNulls(Accumulator.getLongs(values, 0), nulls, rowCount, 0, sums);
     }
-    return List.of(CountAccumulator.countEachRow(values), new LongVector(rowCount, sums, null), new LongVector(rowCount, ScratchArrays.takeLongs(rowCount), null));
+    return List.of(
+        CountAccumulator.countEachRow(values),
+        new LongVector(rowCount, sums, null),
+        new LongVector(rowCount, ScratchArrays.takeLongs(rowCount), null));
   }
 
   /** Returns the counts if {@code word} is 0, and the low words if it is 1. */

@@ -4,12 +4,14 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.collect.SetSplitter;
+import dev.skipline.engine.group.KeyHashes;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.partition.RowUnpacker;
@@ -25,7 +27,8 @@ import java.util.stream.IntStream;
 /**
  * Splits partial batches so that several nodes can each merge one partition. Partitions have
  * disjoint keys, unless distinct counts of large groups are split <i>by value</i>: then they have
- * disjoint values, and their counts are added.
+ * disjoint values, and their counts are added. Partition 0 then has the states of all other
+ * aggregates.
  */
 public final class PartialPartitioner {
   private static final int LARGE_GROUP_DIVISOR = 64;
@@ -35,9 +38,11 @@ public final class PartialPartitioner {
   /**
    * Returns {@code partial} as packed batches: by key if {@code valuePartitionCount} is 0, and
    * otherwise by value. Every node assigns a key or value to the same partition.
+   *
+   * @param usesStripes whether values are split by range instead of by hash
    */
   public static List<Batch> packPartial(
-      ScanOutput.Groups groups, Batch partial, int valuePartitionCount) {
+      ScanOutput.Groups groups, Batch partial, int valuePartitionCount, boolean usesStripes) {
     List<DataType> types = AggregateStates.getPartialTypes(groups);
     boolean isPacked = PackedRows.isPacked(partial, types);
     if (valuePartitionCount == 0) {
@@ -48,6 +53,7 @@ public final class PartialPartitioner {
         groups,
         isPacked ? RowUnpacker.unpackBatch(types, PackedRows.listAll(partial)) : partial,
         valuePartitionCount,
+        usesStripes,
         (partition, rows) -> {
           long[] hashes = new long[rows.rowCount()];
           Arrays.fill(hashes, RowPacker.toHash(partition));
@@ -59,14 +65,19 @@ public final class PartialPartitioner {
   /** Returns the query's final batches, given those of all partitions by value. */
   public static List<Batch> addCounts(
       ScanOutput.Groups groups, List<Batch> results, MemoryBudget budget) {
-    List<ScanOutput.StoredState> counts =
-        IntStream.range(0, groups.aggregates().size())
-            .mapToObj(index ->
-                new ScanOutput.StoredState(
-                    AggregateCall.COUNT_ROWS,
-                    List.of(new Expression.ColumnReference(index, DataType.BIGINT)),
-                    Expression.TRUE))
-            .toList();
+    List<ScanOutput.StoredState> counts = new ArrayList<>();
+    for (AggregateCall call : groups.aggregates()) {
+      List<Expression> result = List.of(new Expression.ColumnReference(counts.size(), call.type()));
+      // Any other aggregate is NULL in all partitions but one.
+      counts.add(
+          new ScanOutput.StoredState(
+              call.function() == AggregateFunction.COUNT
+                  ? AggregateCall.COUNT_ROWS
+                  : new AggregateCall(
+                      AggregateFunction.MAX, result, false, Expression.TRUE, call.type()),
+              result,
+              Expression.TRUE));
+    }
     try (Aggregator aggregator =
         new Aggregator(new ScanOutput.MergedGroups(groups.keys(), counts), budget)) {
       results.forEach(aggregator::mergePartial);
@@ -98,35 +109,78 @@ public final class PartialPartitioner {
     return largeRowBytes > totalBytes / LARGE_GROUP_DIVISOR;
   }
 
+  /** Whether {@code groups} has only counts, some of them distinct. */
   public static boolean canSplitByValue(ScanOutput.Groups groups) {
-    return groups.aggregates().stream().anyMatch(AggregateCall::distinct)
+    return canSplitByStripe(groups)
         && groups.aggregates().stream()
-            .allMatch(
-                call -> call.function() == AggregateFunction.COUNT && !StateType.of(call).boxed());
+            .allMatch(call -> call.function() == AggregateFunction.COUNT);
   }
 
-  /** Partition 0 gets every key and the plain counts; the others get the keys with values. */
+  /** Whether {@code groups} has distinct counts, and otherwise only counts, sums and extremes. */
+  public static boolean canSplitByStripe(ScanOutput.Groups groups) {
+    return groups.aggregates().stream().anyMatch(AggregateCall::distinct)
+        && groups.aggregates().stream()
+            .allMatch(call ->
+                switch (call.function()) {
+                  case COUNT -> !StateType.of(call).boxed();
+                  case SUM, AVG, MIN, MAX -> !call.distinct();
+                  default -> false;
+                });
+  }
+
+  /** Whether most bytes of the {@code partials} of {@code output} are bitmaps or gaps of sets. */
+  public static boolean hasDenseSets(ScanOutput output, List<Batch> partials) {
+    ScanOutput.Groups groups =
+        output instanceof ScanOutput.MergedGroups(var keys, var states)
+            ? new ScanOutput.Groups(
+                keys, states.stream().map(ScanOutput.StoredState::aggregate).toList())
+            : output instanceof ScanOutput.Groups plain ? plain : null;
+    if (groups == null || !canSplitByStripe(groups)) {
+      return false;
+    }
+    List<DataType> types = AggregateStates.getPartialTypes(groups);
+    long denseBytes = 0;
+    int column = groups.keys().size();
+    for (AggregateCall call : groups.aggregates()) {
+      for (Batch partial : partials) {
+        if (call.distinct() && !PackedRows.isPacked(partial, types)) {
+          denseBytes += SetSplitter.countDenseBytes((TextVector) partial.getColumn(column));
+        }
+      }
+      column += AggregateStates.getStateTypes(call).size();
+    }
+    return 2 * denseBytes > Batch.sumBytes(partials);
+  }
+
+  /** Partition 0 gets every key and the other aggregates; the others get the keys with values. */
   private static void splitByValue(
       ScanOutput.Groups groups,
       Batch partial,
       int partitionCount,
+      boolean usesStripes,
       BiConsumer<Integer, Batch> consumer) {
     int keyCount = groups.keys().size();
+    long[] keyHashes =
+        usesStripes
+            ? KeyHashes.hashRows(partial.columns().subList(0, keyCount), partial.rowCount())
+            : null;
     List<List<? extends Vector>> shares = new ArrayList<>();
     for (AggregateCall call : groups.aggregates()) {
-      Vector states = partial.getColumn(keyCount + shares.size());
       if (call.distinct()) {
         for (int state = 0; state < AggregateStates.getStateTypes(call).size(); state++) {
           shares.add(
               SetSplitter.splitSets(
-                  (TextVector) partial.getColumn(keyCount + shares.size()), state, partitionCount));
+                  (TextVector) partial.getColumn(keyCount + shares.size()),
+                  state,
+                  partitionCount,
+                  keyHashes));
         }
-      } else {
-        List<Vector> counts =
-            new ArrayList<>(
-                Collections.nCopies(partitionCount, LongVector.of(new long[states.size()])));
-        counts.set(0, states);
-        shares.add(counts);
+        continue;
+      }
+      for (Vector empty : buildEmptyStates(call, partial.rowCount())) {
+        List<Vector> states = new ArrayList<>(Collections.nCopies(partitionCount, empty));
+        states.set(0, partial.getColumn(keyCount + shares.size()));
+        shares.add(states);
       }
     }
     for (int partition = 0; partition < partitionCount; partition++) {
@@ -146,5 +200,15 @@ public final class PartialPartitioner {
           new Batch(partial.rowCount(), columns)
               .selectRows(rows.stream().toArray(), rows.cardinality()));
     }
+  }
+
+  private static List<Vector> buildEmptyStates(AggregateCall call, int rowCount) {
+    // They are no larger than the states of the batch that is being split.
+    Accumulator accumulator =
+        StateType.of(call)
+            .createAccumulator(
+                new MemoryReservation(new MemoryBudget("empty states", Long.MAX_VALUE, null)));
+    accumulator.ensureCapacity(rowCount);
+    return ScratchArrays.callAllocating(() -> accumulator.buildStates(0, rowCount));
   }
 }

@@ -3,6 +3,7 @@ package dev.skipline.engine.collect;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Writes and reads ascending longs as their differences, in codes of one or two bytes. A code is
@@ -72,7 +73,12 @@ final class LongGaps {
   }
 
   ByteRange buildSection() {
-    ByteRange section = LongSection.GAPS.wrapBytes(bytes, offset + Long.BYTES);
+    return finishSection(bytes, offset, first, last, width);
+  }
+
+  private static ByteRange finishSection(
+      byte[] bytes, int codesEnd, long first, long last, int width) {
+    ByteRange section = LongSection.GAPS.wrapBytes(bytes, codesEnd + Long.BYTES);
     LongSection.putLong(section, 0, first);
     LongSection.putLong(section, 1, last);
     LongSection.putLong(section, 2, width);
@@ -102,6 +108,39 @@ final class LongGaps {
         count += (code - maxCode) >>> 31;
       }
       consumer.accept(block, count);
+    }
+  }
+
+  /**
+   * Passes one section for each run of values that differ only in {@code lowBits}, with an integer
+   * of that run's range. The last value in a slice's header is only an upper bound.
+   */
+  static void sliceSection(ByteRange section, long lowBits, ObjLongConsumer<ByteRange> consumer) {
+    int width = (int) LongSection.getLong(section, 2);
+    int maxCode = getMaxCode(width);
+    byte[] source = section.bytes();
+    long value = LongSection.getLong(section, 0);
+    int end = section.end() - Long.BYTES;
+    for (int position = section.start() + PREFIX_BYTES; position < end; ) {
+      int code = (int) LittleEndian.getLong(source, position) & maxCode;
+      value += code;
+      position += width;
+      if (code == maxCode) {
+        continue;
+      }
+      long first = value;
+      int start = position;
+      for (long limit = first | lowBits; position < end; position += width) {
+        long next = value + (LittleEndian.getLong(source, position) & maxCode);
+        if (next > limit) {
+          break;
+        }
+        value = next;
+      }
+      // The first code of a slice is 0.
+      byte[] bytes = new byte[PREFIX_BYTES + width + position - start + Long.BYTES];
+      System.arraycopy(source, start, bytes, PREFIX_BYTES + width, position - start);
+      consumer.accept(finishSection(bytes, bytes.length - Long.BYTES, first, value, width), first);
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.skipline.engine.collect;
 
 import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +144,16 @@ final class LongRun {
       target[targetIndex + i] = min + (LittleEndian.getLong(bytes, start + i * width) & mask);
     }
     skipPartition();
+  }
+
+  /** Passes the unread values in blocks with their count. */
+  void readValues(ObjIntConsumer<long[]> consumer) {
+    long[] values = {};
+    for (int count = countNextValues(); count > 0; count = countNextValues()) {
+      values = LongArrays.grow(values, count, 0);
+      readPartition(values, 0);
+      consumer.accept(values, count);
+    }
   }
 
   /**

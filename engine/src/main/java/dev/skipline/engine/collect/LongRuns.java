@@ -2,7 +2,6 @@ package dev.skipline.engine.collect;
 
 import dev.skipline.core.memory.MemoryReservation;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -50,14 +49,7 @@ final class LongRuns {
 
   /** Passes all values with their repeats, in blocks with their count. */
   void readValues(ObjIntConsumer<long[]> consumer) {
-    long[] values = {};
-    for (LongRun run : openRuns()) {
-      for (int count = run.countNextValues(); count > 0; count = run.countNextValues()) {
-        values = LongArrays.grow(values, count, 0);
-        run.readPartition(values, 0);
-        consumer.accept(values, count);
-      }
-    }
+    openRuns().forEach(run -> run.readValues(consumer));
   }
 
   /** Passes the distinct values of each partition and their count, and returns the total count. */

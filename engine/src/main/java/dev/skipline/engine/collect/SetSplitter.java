@@ -8,9 +8,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Splits serialized sets by value hash, alike on every node. */
+/**
+ * Splits serialized sets by the hash of each value or by its {@link Stripes stripe}, alike on every
+ * node.
+ */
 public final class SetSplitter {
   /** A smaller share does not repay the header of {@link LongGaps}. */
   private static final int MIN_GAP_BYTES = 16;
@@ -23,7 +28,13 @@ public final class SetSplitter {
 
   private final List<LongArrayList> pendingValues = new ArrayList<>();
 
-  private SetSplitter(int partitionCount, long byteCount) {
+  private final boolean usesStripes;
+
+  /** The partition of stripe 0 in the current row. */
+  private int firstPartition;
+
+  private SetSplitter(int partitionCount, boolean usesStripes, long byteCount) {
+    this.usesStripes = usesStripes;
     this.partitionCount = partitionCount;
     for (int partition = 0; partition < partitionCount; partition++) {
       targets.add(new ByteArrayList((int) (byteCount * 21 / 20 / partitionCount)));
@@ -36,14 +47,21 @@ public final class SetSplitter {
    *
    * @param stateIndex the index of {@code sets} in the result of {@link
    *     GroupValues#serializeGroups}
+   * @param keyHashes null to split numbers by hash. Otherwise they are split by stripe, which is
+   *     faster for {@linkplain #countDenseBytes dense} sets, and the hash of each row's key spreads
+   *     the stripes.
    */
-  public static List<TextVector> splitSets(TextVector sets, int stateIndex, int partitionCount) {
-    SetSplitter splitter = new SetSplitter(partitionCount, Vectors.countTextBytes(sets));
+  public static List<TextVector> splitSets(
+      TextVector sets, int stateIndex, int partitionCount, long @Nullable [] keyHashes) {
+    SetSplitter splitter =
+        new SetSplitter(partitionCount, keyHashes != null, Vectors.countTextBytes(sets));
     int rowCount = sets.size();
     int[][] starts = new int[partitionCount][rowCount];
     int[][] ends = new int[partitionCount][rowCount];
     for (int row = 0; row < rowCount; row++) {
       if (stateIndex == 0) {
+        splitter.firstPartition =
+            keyHashes == null ? 0 : (int) ((keyHashes[row] >>> Integer.SIZE) % partitionCount);
         LongSection.forEachSection(sets, row, splitter::splitSection);
       } else {
         splitter.splitText(sets.bytes(), sets.starts()[row], sets.ends()[row]);
@@ -64,8 +82,30 @@ public final class SetSplitter {
         .toList();
   }
 
+  /** Returns the bytes of the bitmaps and gaps in the first state column of sets. */
+  public static long countDenseBytes(TextVector sets) {
+    AtomicLong byteCount = new AtomicLong();
+    for (int row = 0; row < sets.size(); row++) {
+      LongSection.forEachSection(
+          sets,
+          row,
+          section -> {
+            LongSection kind = LongSection.readKind(section);
+            byteCount.addAndGet(
+                kind == LongSection.BITMAP || kind == LongSection.GAPS ? section.getLength() : 0);
+          });
+    }
+    return byteCount.get();
+  }
+
   private void splitSection(ByteRange section) {
-    if (LongSection.readKind(section) == LongSection.RUN) {
+    if (usesStripes
+        && Stripes.sliceSection(
+            section, (slice, stripe) -> appendRange(selectStripePartition(stripe), slice))) {
+      return;
+    }
+    boolean isRun = LongSection.readKind(section) == LongSection.RUN;
+    if (isRun && !usesStripes) {
       LongRun run = new LongRun(section);
       for (int partition = 0; partition < partitionCount; partition++) {
         ByteRange share =
@@ -89,7 +129,11 @@ public final class SetSplitter {
       splitAscending(section, shareCount, span);
       return;
     }
-    LongSection.readValues(section, block, this::scatterValues);
+    if (isRun) {
+      new LongRun(section).readValues(this::scatterValues);
+    } else {
+      LongSection.readValues(section, block, this::scatterValues);
+    }
     for (int partition = 0; partition < partitionCount; partition++) {
       LongArrayList values = pendingValues.get(partition);
       for (ByteRange share : LongSet.serializeValues(values.elements(), values.size())) {
@@ -134,7 +178,13 @@ public final class SetSplitter {
   }
 
   private int selectPartition(long value) {
-    return LongRun.selectPartition(value) * partitionCount / LongRun.PARTITION_COUNT;
+    return usesStripes
+        ? selectStripePartition(Stripes.findStripe(value))
+        : LongRun.selectPartition(value) * partitionCount / LongRun.PARTITION_COUNT;
+  }
+
+  private int selectStripePartition(long stripe) {
+    return Math.floorMod(stripe + firstPartition, partitionCount);
   }
 
   private void splitText(byte[] entries, int start, int end) {

@@ -1,5 +1,6 @@
 package dev.skipline.engine.exchange;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.AggregateStates;
@@ -14,8 +15,20 @@ import java.util.List;
  *
  * @param valueBucketCount 0 if buckets hold disjoint keys. Otherwise so many buckets hold disjoint
  *     values of distinct counts, and the counts of all buckets must be added.
+ * @param usesStripes whether those buckets hold ranges of values
  */
-public record GroupMerge(ScanOutput.Groups groups, GroupSelection selection, int valueBucketCount) {
+public record GroupMerge(
+    ScanOutput.Groups groups,
+    GroupSelection selection,
+    int valueBucketCount,
+    @Tag(350) boolean usesStripes) {
+  /** The feature level from which all nodes can split values by range. */
+  public static final int STRIPES_FEATURE_LEVEL = 5;
+
+  public GroupMerge(ScanOutput.Groups groups, GroupSelection selection, int valueBucketCount) {
+    this(groups, selection, valueBucketCount, false);
+  }
+
   /** Returns columns for the partial batches of {@code groups}, whose IDs are their indexes. */
   public static List<ColumnReference> listPartialColumns(ScanOutput.Groups groups) {
     List<ColumnReference> columns = new ArrayList<>();
@@ -26,6 +39,6 @@ public record GroupMerge(ScanOutput.Groups groups, GroupSelection selection, int
 
   /** Returns a partial batch of a scan as packed batches, whose cells are in their buckets. */
   public List<Batch> packPartial(Batch partial) {
-    return PartialPartitioner.packPartial(groups, partial, valueBucketCount);
+    return PartialPartitioner.packPartial(groups, partial, valueBucketCount, usesStripes);
   }
 }

@@ -88,7 +88,8 @@ final class DenseCounts {
         totalRowCount + Math.min(MAX_WINDOW_ROWS, (ROW_GROWTH_PER_WINDOW - 1) * totalRowCount);
     // Some further groups may appear.
     int groupCapacity = groupCount + groupCount / 4;
-    long maxLength = Math.min(MAX_COUNTER_COUNT, MAX_COUNTERS_PER_ROW * totalRowCount) / groupCapacity;
+    long maxLength =
+        Math.min(MAX_COUNTER_COUNT, MAX_COUNTERS_PER_ROW * totalRowCount) / groupCapacity;
     long span = sample.max() - sample.min();
     if (maxLength < 2 || span < 0 || span / Long.SIZE > maxLength) {
       return;

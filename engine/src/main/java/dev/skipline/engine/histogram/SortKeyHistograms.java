@@ -23,7 +23,7 @@ final class SortKeyHistograms implements GroupHistograms {
   private final SectionDecoder inputDecoder;
 
   private final DenseCounts denseCounts;
- private Histogram[] histograms = {};
+  private Histogram[] histograms = {};
   private int groupCount;
 
   SortKeyHistograms(DataType type, MemoryReservation memory) {
@@ -31,11 +31,11 @@ final class SortKeyHistograms implements GroupHistograms {
     this.memory = memory;
     workspace = new Histogram.Workspace(memory);
     inputDecoder = new SectionDecoder(memory);
- denseCounts = new DenseCounts(memory, group -> histograms[group]);
+    denseCounts = new DenseCounts(memory, group -> histograms[group]);
   }
 
   Histogram getHistogram(int group) {
- denseCounts.flushCounts();
+    denseCounts.flushCounts();
     return histograms[group];
   }
 
@@ -54,8 +54,9 @@ final class SortKeyHistograms implements GroupHistograms {
     long[] keys = Vectors.toReversibleSortKeys(values);
     boolean[] nulls = values.nulls();
     if (counts == null && denseCounts.addValues(groupIds, keys, nulls, values.size(), groupCount)) {
- return; }
- if (groupCount == 1 && nulls == null) {
+      return;
+    }
+    if (groupCount == 1 && nulls == null) {
       histogramsByGroup[0].addEntries(keys, counts, values.size());
       return;
     }

@@ -20,9 +20,9 @@ public final class CellColumn {
   private static final int MAX_ENTRIES_PER_ROW = 32;
 
   /** A dictionary with codes of one byte is written whole if it is small beside the rows. */
- private static final int MAX_WHOLE_ENTRIES = 1 << Byte.SIZE;
+  private static final int MAX_WHOLE_ENTRIES = 1 << Byte.SIZE;
 
- /** The strings of the rows, or else the encoded dictionary, precede the numbers. */
+  /** The strings of the rows, or else the encoded dictionary, precede the numbers. */
   final @Nullable TextVector text;
 
   final byte[] dictionary;
@@ -68,10 +68,14 @@ public final class CellColumn {
       long byteCount = (long) Character.BYTES * entries.size() + Vectors.countTextBytes(entries);
       if (byteCount <= Math.min(rowCount / 2, Character.MAX_VALUE)) {
         IntArrayList allCodes = IntArrayList.wrap(Vectors.createSequence(0, entries.size()));
-        return new CellColumn(new LongVector(rowCount, codes.values(), null), encodeDictionary(entries, allCodes, (int) byteCount), PackedRows.DICTIONARY);
+        return new CellColumn(
+            new LongVector(rowCount, codes.values(), null),
+            encodeDictionary(entries, allCodes, (int) byteCount),
+            PackedRows.DICTIONARY);
       }
     }
-    long[] values = codes.values(); int[] newCodes = ScratchArrays.takeInts(entries.size());
+    long[] values = codes.values();
+    int[] newCodes = ScratchArrays.takeInts(entries.size());
     for (int row = 0; row < rowCount; row++) {
       newCodes[(int) values[row]] = 1;
     }

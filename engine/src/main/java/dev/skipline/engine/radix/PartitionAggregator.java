@@ -1,14 +1,14 @@
 package dev.skipline.engine.radix;
 
-import dev.skipline.engine.vector.Vectors;
-import org.jspecify.annotations.Nullable;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.partition.ScatteredRows;
+import dev.skipline.engine.vector.Vectors;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Aggregates one partition after another on one thread, in a table that it reuses. */
 final class PartitionAggregator implements AutoCloseable {
@@ -35,8 +35,8 @@ final class PartitionAggregator implements AutoCloseable {
   private int skipCount;
 
   private long trialRowCount;
- private final boolean passesRows;
- private final double minRowsPerGroup;
+  private final boolean passesRows;
+  private final double minRowsPerGroup;
 
   /**
    * Creates an aggregator for the rows that have been added to {@code aggregation} so far.
@@ -48,7 +48,10 @@ final class PartitionAggregator implements AutoCloseable {
     keyTypes = keyWords.listStoredTypes();
     aggregator = aggregation.createAggregator(keyTypes);
     passesRows = !savesMemory && aggregator.hasRowStates();
-    minRowsPerGroup = passesRows && keyTypes.stream().allMatch(Vectors::hasSortKeys) ? MIN_ROWS_PER_NARROW_GROUP : MIN_ROWS_PER_GROUP;
+    minRowsPerGroup =
+        passesRows && keyTypes.stream().allMatch(Vectors::hasSortKeys)
+            ? MIN_ROWS_PER_NARROW_GROUP
+            : MIN_ROWS_PER_GROUP;
   }
 
   /**
@@ -84,7 +87,11 @@ final class PartitionAggregator implements AutoCloseable {
   }
 
   /** Rows may bypass the aggregator if there is a {@code visitor} for their partial batches. */
- private void readPartition(List<RadixBuffer> sources, int partition, boolean skipsTable, @Nullable Consumer<Batch> visitor) {
+  private void readPartition(
+      List<RadixBuffer> sources,
+      int partition,
+      boolean skipsTable,
+      @Nullable Consumer<Batch> visitor) {
     aggregator.clearGroups();
     aggregator.allowDuplicateKeys(skipsTable);
     for (RadixBuffer source : sources) {
@@ -108,7 +115,7 @@ final class PartitionAggregator implements AutoCloseable {
     }
   }
 
-@Override
+  @Override
   public void close() {
     aggregator.close();
   }

@@ -34,9 +34,9 @@ public final class RadixAggregation implements AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
 
   /** A cell of fixed-width states with this size is not worth copying into a larger batch. */
- private static final int MIN_SOLE_CELL_BYTES = 8 << 10;
+  private static final int MIN_SOLE_CELL_BYTES = 8 << 10;
 
- /** A thread with a smaller buffer leaves the partitions to the others. */
+  /** A thread with a smaller buffer leaves the partitions to the others. */
   private static final long MIN_SHARED_BYTES = 4 << 20;
 
   /** The other threads have at most one chunk left, unless they wait for a disk or a core. */
@@ -182,9 +182,10 @@ public final class RadixAggregation implements AutoCloseable {
 
   private void drainCells(List<PackedRows> cells) {
     addResult(PackedRows.concatenateCells(cells));
- cells.clear(); }
+    cells.clear();
+  }
 
- private void addResult(Batch packed) {
+  private void addResult(Batch packed) {
     budget.reserveBytes(packed.estimateBytes());
     synchronized (this) {
       results.add(packed);

@@ -45,7 +45,9 @@ final class GroupResultBuilder implements ResultBuilder {
   /** Larger batches hold collected values, which a merge on this node would hardly shrink. */
   private static final long MAX_MERGED_BATCH_BYTES = 32 << 20;
 
-  /** Nor would it shrink sets and lists of this total size, unless each worker has found repeats. */
+  /**
+   * Nor would it shrink sets and lists of this total size, unless each worker has found repeats.
+   */
   private static final long MIN_UNMERGED_BYTES = 128 << 10;
 
   private static final int MIN_ROWS_PER_MERGED_BYTE = 2;
@@ -59,8 +61,8 @@ final class GroupResultBuilder implements ResultBuilder {
   private final List<Batch> partials = new ArrayList<>();
 
   private int unpartitionedWorkerCount;
- private long unpartitionedRowCount;
- private boolean collectsValues;
+  private long unpartitionedRowCount;
+  private boolean collectsValues;
   private volatile boolean exceedsGroupLimit;
   private volatile boolean skipsTables;
   private volatile @Nullable RadixAggregation partitions;
@@ -112,7 +114,9 @@ final class GroupResultBuilder implements ResultBuilder {
   private boolean repaysMerge() {
     long byteCount = Batch.sumBytes(partials);
     return partials.stream().allMatch(partial -> partial.estimateBytes() < MAX_MERGED_BATCH_BYTES)
-        && (!collectsValues || byteCount < MIN_UNMERGED_BYTES || byteCount < unpartitionedRowCount / MIN_ROWS_PER_MERGED_BYTE);
+        && (!collectsValues
+            || byteCount < MIN_UNMERGED_BYTES
+            || byteCount < unpartitionedRowCount / MIN_ROWS_PER_MERGED_BYTE);
   }
 
   private void addUnpartitioned(Aggregator aggregator, long rowCount) {
@@ -122,8 +126,8 @@ final class GroupResultBuilder implements ResultBuilder {
     synchronized (this) {
       partials.addAll(batches);
       unpartitionedWorkerCount++;
- unpartitionedRowCount += rowCount;
- collectsValues = aggregator.hasUnboundedState();
+      unpartitionedRowCount += rowCount;
+      collectsValues = aggregator.hasUnboundedState();
     }
   }
 

@@ -78,7 +78,7 @@ class GroupValuesTest {
             expected.get(groupIds[row]).add(values.get(row));
           }
         }
-        distributeSets(sets.serializeGroups(0, GROUP_COUNT), partitions);
+        distributeSets(sets.serializeGroups(0, GROUP_COUNT), partitions, seed / 3 % 2 == 0);
       }
       for (int group = 0; group < GROUP_COUNT; group++) {
         long count = 0;
@@ -93,13 +93,16 @@ class GroupValuesTest {
     }
   }
 
-  private static void distributeSets(List<Vector> states, List<GroupValues> partitions) {
+  private static void distributeSets(
+      List<Vector> states, List<GroupValues> partitions, boolean usesStripes) {
+    long[] keyHashes = usesStripes ? new Random(1).longs(GROUP_COUNT).toArray() : null;
     for (int partition = 0; partition < partitions.size(); partition++) {
       List<Vector> shares = new ArrayList<>(states);
       for (int state = 0; state < states.size() && partitions.size() > 1; state++) {
         shares.set(
             state,
-            SetSplitter.splitSets((TextVector) states.get(state), state, partitions.size())
+            SetSplitter.splitSets(
+                    (TextVector) states.get(state), state, partitions.size(), keyHashes)
                 .get(partition));
       }
       partitions.get(partition).addSerialized(ALL_GROUPS, shares);
@@ -126,7 +129,8 @@ class GroupValuesTest {
         if (random.nextBoolean()) {
           sets.addValues(new int[part.length], LongVector.of(part));
         } else {
-          distributeSets(serializeSet(part), Collections.nCopies(1 + random.nextInt(3), sets));
+          distributeSets(
+              serializeSet(part), Collections.nCopies(1 + random.nextInt(3), sets), seed % 2 == 0);
         }
       }
       long[] expected = Arrays.stream(values).sorted().distinct().toArray();
@@ -155,6 +159,10 @@ class GroupValuesTest {
               random,
               List.of(-3_000_000L, 1_000_000_000L, Long.MIN_VALUE, Long.MAX_VALUE - (1L << 28)));
       GroupValues sets = createSets(DataType.BIGINT, TestRows.createBudget());
+      List<GroupValues> partitions =
+          Stream.generate(() -> createSets(DataType.BIGINT, TestRows.createBudget()))
+              .limit(3)
+              .toList();
       LongStream.Builder added = LongStream.builder();
       for (int batch = 0; batch < 5; batch++) {
         long span = 1L << random.nextInt(12, batch == 0 ? 23 : 28);
@@ -168,11 +176,16 @@ class GroupValuesTest {
             sets.addSerialized(ALL_GROUPS, serializeSet(values));
           }
         }
+        distributeSets(serializeSet(values), partitions, true);
         Arrays.stream(values).forEach(added);
       }
       long[] expected = added.build().sorted().distinct().toArray();
       GroupValues copy = createSets(DataType.BIGINT, TestRows.createBudget());
       copy.addSerialized(ALL_GROUPS, sets.serializeGroups(0, GROUP_COUNT));
+      distributeSets(sets.serializeGroups(0, GROUP_COUNT), partitions, true);
+      assertThat(partitions.stream().mapToLong(partition -> partition.countValues(0)).sum())
+          .as("seed %d", seed)
+          .isEqualTo(expected.length);
       for (GroupValues actual : List.of(sets, copy)) {
         assertThat(actual.countValues(0)).as("seed %d", seed).isEqualTo(expected.length);
         assertThat(Arrays.equals(listSorted(actual), expected)).as("seed %d", seed).isTrue();

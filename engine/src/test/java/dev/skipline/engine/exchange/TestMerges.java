@@ -19,7 +19,11 @@ public final class TestMerges {
   /** Returns the final batches of {@code partials}, merged in several runs of buckets. */
   public static List<Batch> mergeByBucket(
       ScanOutput.Groups groups, List<Batch> partials, boolean byValue, MemoryBudget budget) {
-    GroupMerge merge = new GroupMerge(groups, GroupSelection.ALL, byValue ? RUN_COUNT : 0);
+    boolean usesStripes =
+        byValue
+            && (!PartialPartitioner.canSplitByValue(groups) || groups.aggregates().size() % 2 == 0);
+    GroupMerge merge =
+        new GroupMerge(groups, GroupSelection.ALL, byValue ? RUN_COUNT : 0, usesStripes);
     int runCount = byValue || !groups.keys().isEmpty() ? RUN_COUNT : 1;
     int runLength = Math.ceilDiv(byValue ? RUN_COUNT : Partitioning.BUCKET_COUNT, runCount);
     List<Batch> results = new ArrayList<>();

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GroupHistogramsTest {
@@ -55,6 +56,46 @@ class GroupHistogramsTest {
         checkValues(DataType.TEXT, "%016x"::formatted, values, random);
       } else {
         checkValues(DataType.BIGINT, value -> value ^ Long.MIN_VALUE, values, random);
+      }
+    }
+  }
+
+  /**
+   * Values leave the window of the counters on both sides, and groups appear after it was chosen.
+   */
+  @Test
+  void countedValuesWithNullsAndOutliersStayExact() {
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(seed);
+      long base =
+          TestRows.pickElement(random, List.of(0L, -400L, Long.MIN_VALUE, Long.MAX_VALUE - 500));
+      GroupHistograms histograms = createHistograms(DataType.BIGINT, 0);
+      List<LongStream.Builder> added = Stream.generate(LongStream::builder).limit(9).toList();
+      for (int block = 0; block < 40; block++) {
+        int groupCount = Math.min(added.size(), 1 + block / 3);
+        int spread = block % 13 == 12 ? 20_000 : 100;
+        int[] groupIds = random.ints(1000, 0, groupCount).toArray();
+        VectorBuilder values = new VectorBuilder(DataType.BIGINT, groupIds.length);
+        for (int group : groupIds) {
+          long value = base + (long) (spread * random.nextExponential()) - block;
+          if (seed % 2 == 0 && random.nextInt(9) == 0) {
+            values.appendNull();
+          } else {
+            values.appendLong(value);
+            added.get(group).add(value);
+          }
+        }
+        histograms.ensureCapacity(groupCount);
+        histograms.addValues(groupIds, values.build(), null);
+      }
+      for (int group = 0; group < added.size(); group++) {
+        long[] expected = added.get(group).build().sorted().toArray();
+        Distribution distribution = histograms.readDistribution(group);
+        assertThat(distribution.countValues()).isEqualTo(expected.length);
+        assertThat(
+                Vectors.boxValues(
+                    distribution.selectRanks(LongStream.range(0, expected.length).toArray())))
+            .isEqualTo(Arrays.stream(expected).boxed().toList());
       }
     }
   }

@@ -81,6 +81,12 @@ class RadixAggregationTest {
       partials.addAll(aggregateRows(groups, batches.subList(4, 6), 1, seed % 2 == 0, budget));
       assertThat(budget.getReservedBytes()).isEqualTo(Batch.sumBytes(partials));
       assertSameGroups(groups, partials, batches);
+      if (PartialPartitioner.canSplitByStripe(groups)) {
+        assertSameResults(
+            groups,
+            TestMerges.mergeByBucket(groups, partials, true, TestRows.createBudget()),
+            batches);
+      }
       assertSameResults(groups, readFinalGroups(groups, batches), batches);
       if (seed % 2 == 0) {
         assertSameGroups(groups, mergeStoredStates(groups, batches), batches);
@@ -187,6 +193,64 @@ class RadixAggregationTest {
     List<Batch> partials = aggregateRows(groups, batches, 1, true, TestRows.createBudget());
     assertThat(countRows(partials)).isEqualTo(20 * 4096);
     assertSameGroups(groups, partials, batches);
+  }
+
+  /** One partition has so many rows that they become states without an aggregator. */
+  @Test
+  void rowsThatHardlyRepeatGiveTheSameGroups() {
+    Random random = new Random(4);
+    List<Batch> batches = new ArrayList<>();
+    for (int index = 0; index < 80; index++) {
+      Batch keys =
+          createBatch(row -> (long) random.nextInt(400_000), row -> "plan " + random.nextInt(3));
+      Batch values = TestRows.generateBatch(random, TYPES.subList(1, 3), keys.rowCount());
+      batches.add(
+          new Batch(
+              keys.rowCount(),
+              List.of(
+                  keys.getColumn(0), values.getColumn(0), values.getColumn(1), keys.getColumn(3))));
+    }
+    ScanOutput.Groups groups =
+        new ScanOutput.Groups(
+            List.of(TEXT, NUMBER),
+            List.of(
+                createAggregate("sum", INTEGER),
+                COUNT,
+                createAggregate("count", INTEGER),
+                createAggregate("max", INTEGER),
+                createAggregate("min", COLUMNS.get(2)),
+                createAggregate("sum", INTEGER)));
+    List<Batch> partials = aggregateRows(groups, batches, 1, true, TestRows.createBudget());
+    assertThat(countRows(partials)).isGreaterThan(79 * 4096);
+    assertSameGroups(groups, partials, batches);
+  }
+
+  @Test
+  void aggregatesBesideDistinctCountsSurviveASplitByValue() {
+    Random random = new Random(5);
+    List<Batch> batches = Stream.generate(() -> generateBatch(random)).limit(6).toList();
+    List<AggregateCall> calls =
+        new ArrayList<>(
+            List.of(
+                createAggregate("avg", INTEGER),
+                createDistinct("count", NUMBER),
+                createAggregate("sum", NUMERIC),
+                COUNT,
+                createDistinct("count", PHONE)));
+    COLUMNS.subList(0, 5).forEach(column -> calls.add(createAggregate("min", column)));
+    for (List<Expression> keys : List.of(List.<Expression>of(), List.of(COLUMNS.get(5)))) {
+      ScanOutput.Groups groups = new ScanOutput.Groups(keys, calls);
+      List<Batch> partials = new ArrayList<>();
+      for (Batch batch : batches) {
+        Aggregator table = new Aggregator(groups, TestRows.createBudget());
+        table.addInput(batch::getColumn, batch.rowCount());
+        partials.addAll(table.buildPartialBatches());
+      }
+      assertSameResults(
+          groups,
+          TestMerges.mergeByBucket(groups, partials, true, TestRows.createBudget()),
+          batches);
+    }
   }
 
   /** Unique keys skip the table, but the rows of a frequent key must not go to one task. */

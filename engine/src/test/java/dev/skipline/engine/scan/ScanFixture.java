@@ -116,7 +116,7 @@ abstract class ScanFixture {
   }
 
   static List<List<Object>> mergeGroups(ScanOutput.Groups output, ScanResult result) {
-    boolean byValue = PartialPartitioner.canSplitByValue(output) && output.keys().size() != 1;
+    boolean byValue = PartialPartitioner.canSplitByStripe(output) && output.keys().size() != 1;
     return TestRows.listRows(
         TestMerges.mergeByBucket(
             output, result.partials().getFirst(), byValue, TestRows.createBudget()));

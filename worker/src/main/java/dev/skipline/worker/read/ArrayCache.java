@@ -1,6 +1,5 @@
 package dev.skipline.worker.read;
 
-import org.jspecify.annotations.Nullable;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
@@ -13,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The key sets and join table columns that requests name by digest, with the indexes built on them.
@@ -74,9 +74,12 @@ final class ArrayCache implements MemoryHolder, AutoCloseable {
    *
    * @param copies by digest, arrays from other nodes, whose decoded bytes are charged already
    */
-  Lease acquireArrays(List<ReadProtocol.ArrayReference> references, Map<String, VectorList> copies, MemoryBudget taskMemory) {
+  Lease acquireArrays(
+      List<ReadProtocol.ArrayReference> references,
+      Map<String, VectorList> copies,
+      MemoryBudget taskMemory) {
     Lease lease = new Lease();
-try {
+    try {
       for (ReadProtocol.ArrayReference reference : references) {
         VectorList array = copies.get(reference.digest());
         if (array == null) {
@@ -90,7 +93,7 @@ try {
           taskMemory.reserveBytes(reference.decodedBytes());
           array = new VectorList(RecordCodec.decode(Vector.class, reference.content().slice()));
         }
-if (addEntry(reference.digest(), array, lease)) {
+        if (addEntry(reference.digest(), array, lease)) {
           taskMemory.releaseBytes(reference.decodedBytes());
         } else {
           lease.arrays.put(reference.digest(), array);

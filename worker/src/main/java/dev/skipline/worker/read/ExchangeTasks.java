@@ -206,6 +206,7 @@ final class ExchangeTasks {
     }
     return results.packResult(
         new ScanResult(List.of(combined), 0, ScanStatistics.ZERO),
+        request.layout(),
         ReadProtocol.MAX_INLINE_BYTES,
         task);
   }

@@ -1,6 +1,5 @@
 package dev.skipline.worker.read;
 
-import dev.skipline.rpc.NodeAddress;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -12,6 +11,7 @@ import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.storage.part.FileId;
 import java.nio.ByteBuffer;
@@ -122,7 +122,11 @@ public final class ReadProtocol {
    * @param content the encoded vector, or null if the node is expected to have it
    * @param source a storage node that has or awaits the array, which is of longs without NULLs
    */
-  public record ArrayReference(String digest, long decodedBytes, @Nullable ByteBuffer content, @Tag(350) @Nullable NodeAddress source) {
+  public record ArrayReference(
+      String digest,
+      long decodedBytes,
+      @Nullable ByteBuffer content,
+      @Tag(350) @Nullable NodeAddress source) {
     /** The feature level from which all nodes accept a {@code source}. */
     public static final int SOURCE_FEATURE_LEVEL = 5;
   }
@@ -245,6 +249,7 @@ public final class ReadProtocol {
    *
    * @param partialBytes the size of each result group's partials
    * @param bucketBytes set if it is the output of a task, which only other tasks can pull
+   * @param hasDenseSets whether its distinct values are best split by range
    */
   @Tag(4)
   public record RetainedResult(
@@ -253,11 +258,12 @@ public final class ReadProtocol {
       boolean hasLargeGroup,
       ScanStatistics statistics,
       long @Nullable [] bucketBytes,
-      long spilledBytes)
+      long spilledBytes,
+      @Tag(Tag.FIRST_HINT) boolean hasDenseSets)
       implements Body {
     public RetainedResult(
         UUID resultId, long[] partialBytes, boolean hasLargeGroup, ScanStatistics statistics) {
-      this(resultId, partialBytes, hasLargeGroup, statistics, null, 0);
+      this(resultId, partialBytes, hasLargeGroup, statistics, null, 0, false);
     }
 
     public long sumBytes() {

@@ -1,6 +1,5 @@
 package dev.skipline.worker.read;
 
-import java.util.Map;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
@@ -24,6 +23,7 @@ import dev.skipline.worker.store.FileStore;
 import dev.skipline.worker.store.Scrubber;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,7 +42,7 @@ public final class ReadService implements AutoCloseable {
   private final RetainedResults heldResults;
   private final ExchangeTasks exchangeTasks;
   private final ArrayCache arrayCache;
- private final ArrayRelay arrayRelay;
+  private final ArrayRelay arrayRelay;
   private final StealService stealService;
 
   /** Creates a service that keeps no samples for a warm-up. */
@@ -79,7 +79,7 @@ public final class ReadService implements AutoCloseable {
     heldResults = new RetainedResults(heldResultTimeout, spillSpace);
     exchangeTasks = new ExchangeTasks(client, heldResults, spillSpace);
     arrayCache = new ArrayCache(server.getNodePool());
- arrayRelay = new ArrayRelay(server, client, arrayCache);
+    arrayRelay = new ArrayRelay(server, client, arrayCache);
     stealService = new StealService(server);
     this.scanListener = scanListener;
     loadMeter = new LoadMeter(server.getNodePool().getLimitBytes(), warmUp);
@@ -142,16 +142,23 @@ public final class ReadService implements AutoCloseable {
       return submitScan(request, task);
     }
     if (!arrayRelay.needsWait(request.arrays())) {
-      return startScan(request, arrayCache.acquireArrays(request.arrays(), Map.of(), task.getMemory()), task);
+      return startScan(
+          request, arrayCache.acquireArrays(request.arrays(), Map.of(), task.getMemory()), task);
     }
     CompletableFuture<CompletableFuture<Reply>> started =
-        RpcServer.runBlocking(() -> startScan(request, arrayRelay.acquireArrays(request.arrays(), task), task));
+        RpcServer.runBlocking(() ->
+            startScan(
+                request,
+                arrayRelay.acquireArrays(
+                    request.arrays(), task.getCancellation(), task.getMemory()),
+                task));
     CompletableFuture<Reply> reply = started.thenCompose(scan -> scan);
     var _ = reply.whenComplete((_, _) -> started.thenAccept(scan -> scan.cancel(false)));
     return reply;
   }
 
-  private CompletableFuture<Reply> startScan(ReadProtocol.ScanRequest request, ArrayCache.Lease lease, NodeTask task) {
+  private CompletableFuture<Reply> startScan(
+      ReadProtocol.ScanRequest request, ArrayCache.Lease lease, NodeTask task) {
     CompletableFuture<Reply> reply;
     try {
       reply =
@@ -184,7 +191,10 @@ public final class ReadService implements AutoCloseable {
         submitChunks(request, request.resultGroups(), ROW_PAGE_BYTES, memory, claims, task);
     CompletableFuture<Reply> reply =
         scan.thenApply(result ->
-                createReply(task, heldResults.packResult(result, request.maxInlineBytes(), task)))
+                createReply(
+                    task,
+                    heldResults.packResult(
+                        result, request.output(), request.maxInlineBytes(), task)))
             .exceptionallyCompose(failure -> {
               SqlException error = SqlException.from(failure);
               if (error.getState() == SqlState.OUT_OF_MEMORY && request.allowsSpill()) {

@@ -14,6 +14,7 @@ import dev.skipline.engine.exchange.OutputSpace;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.exchange.TaskOutput;
 import dev.skipline.engine.partition.PackedRows;
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.spill.SpillSpace;
@@ -75,7 +76,8 @@ final class RetainedResults {
   }
 
   /** Returns a reply body with {@code result} itself if it is small, otherwise with a reference. */
-  ReadProtocol.Body packResult(ScanResult result, long maxInlineBytes, NodeTask producer) {
+  ReadProtocol.Body packResult(
+      ScanResult result, ScanOutput output, long maxInlineBytes, NodeTask producer) {
     long[] partialBytes = new long[result.partials().size()];
     long byteCount = 0;
     for (int i = 0; i < partialBytes.length; i++) {
@@ -95,10 +97,15 @@ final class RetainedResults {
       discardResult(resultId);
       throw failure;
     }
-    boolean hasLargeGroup =
-        PartialPartitioner.hasLargeGroup(result.partials().stream().flatMap(List::stream).toList());
+    List<Batch> partials = result.partials().stream().flatMap(List::stream).toList();
     return new ReadProtocol.RetainedResult(
-        resultId, partialBytes, hasLargeGroup, result.statistics());
+        resultId,
+        partialBytes,
+        PartialPartitioner.hasLargeGroup(partials),
+        result.statistics(),
+        null,
+        0,
+        PartialPartitioner.hasDenseSets(output, partials));
   }
 
   /**
@@ -132,7 +139,8 @@ final class RetainedResults {
           false,
           statistics,
           output.getBucketBytes(),
-          output.getSpilledBytes());
+          output.getSpilledBytes(),
+          false);
     } finally {
       if (!isRetained) {
         entry.close();

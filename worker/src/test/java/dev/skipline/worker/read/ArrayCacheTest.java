@@ -1,6 +1,5 @@
 package dev.skipline.worker.read;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.codec.RecordCodec;
@@ -11,6 +10,7 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.worker.read.ReadProtocol.ArrayReference;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +29,9 @@ class ArrayCacheTest {
     return cache.acquireArrays(
         List.of(
             new ArrayReference(
-                digest, keys.estimateBytes(), RecordCodec.encode(Vector.class, keys), null)), Map.of(), task);
+                digest, keys.estimateBytes(), RecordCodec.encode(Vector.class, keys), null)),
+        Map.of(),
+        task);
   }
 
   private boolean isCached(String digest) {
