@@ -82,7 +82,8 @@ record StageContext(
     for (int index = 0; index < outputs.size(); index++) {
       switch (outputs.get(index)) {
         case RemoteResult result -> {
-          if (result.mayHaveRows(range)) {
+          // The sizes that an output reports are never those of buckets by value.
+          if ((merge != null && merge.valueBucketCount() > 0) || result.mayHaveRows(range)) {
             sources.add(result.toSource(range.rotateSlice(index)));
           }
         }

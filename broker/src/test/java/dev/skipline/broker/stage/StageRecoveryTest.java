@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.google.common.reflect.Reflection;
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.StageOutput;
 import dev.skipline.broker.routing.ReadCluster;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Column;
@@ -19,8 +23,10 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.exchange.Fragment;
+import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.operator.OperatorContext;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
@@ -213,6 +219,36 @@ class StageRecoveryTest {
         assertThat(run.query.getStatistics().getCount(QueryStatistics.Counter.RETRIES))
             .isPositive();
         assertThat(run.query.getMemory().getReservedBytes()).isZero();
+      }
+    }
+  }
+
+  /** A scan that is repeated after a loss may spill, and its output is then partitioned by key. */
+  @Test
+  void mergeByValueReadsOutputsThatArePartitionedByKey() throws IOException {
+    var groups =
+        new ScanOutput.Groups(
+            List.of(new Expression.Constant(7L, DataType.BIGINT)),
+            List.of(
+                new AggregateCall(
+                    AggregateFunction.COUNT,
+                    List.of(ID.toReference()),
+                    true,
+                    Expression.TRUE,
+                    DataType.BIGINT)));
+    List<ColumnReference> states = GroupMerge.listPartialColumns(groups);
+    try (Run run = new Run(directory)) {
+      Stage scan =
+          run.addScan(new Plan.PartialAggregate(INPUT, groups, states), hashBy(states.getFirst()));
+      GroupMerge merge = new GroupMerge(groups, GroupSelection.ALL, 3);
+      Stage partials =
+          Reflection.newProxy(
+              Stage.class,
+              (_, method, arguments) ->
+                  method.getName().equals("getMerge") ? merge : method.invoke(scan, arguments));
+      run.addCompute(INPUT, new Partitioning.Single(), List.of(), partials);
+      try (BatchCursor cursor = run.openGather(2)) {
+        assertThat(ReadCluster.streamColumn(readAll(cursor), 1).sum()).isEqualTo(ROW_COUNT);
       }
     }
   }

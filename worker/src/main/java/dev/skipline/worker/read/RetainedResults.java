@@ -242,7 +242,9 @@ final class RetainedResults {
   private TaskOutput getOutput(Entry entry, ExchangeProtocol.PageRequest request) {
     GroupMerge merge = request.merge();
     synchronized (entry) {
-      if (entry.result != null) {
+      // A repeated scan that had to spill is partitioned by key before its first pull.
+      if (entry.result != null
+          || (merge != null && merge.valueBucketCount() != entry.valueBucketCount)) {
         try {
           // A local reader that is canceled or preempted must not destroy what other tasks read.
           return entry
@@ -254,28 +256,37 @@ final class RetainedResults {
           throw failure;
         }
       }
-      if (merge != null && merge.valueBucketCount() != entry.valueBucketCount) {
-        // Only a repeated scan that had to spill is partitioned before its first pull.
-        throw new SqlException(
-            SqlState.OUT_OF_MEMORY, "distinct values exceed the memory of a storage node");
-      }
       return requireNonNull(entry.output);
     }
   }
 
   private TaskOutput partitionResult(Entry entry, GroupMerge merge) {
+    try (TaskOutput byKey = entry.output) {
+      TaskOutput output = new TaskOutput(outputSpace, entry.task.getMemory(), Long.MAX_VALUE);
+      entry.output = output;
+      entry.valueBucketCount = merge.valueBucketCount();
+      if (byKey == null) {
+        moveResult(entry, merge, output);
+      }
+      for (PageRange range = PageRange.ALL; byKey != null && !range.isEmpty(); ) {
+        TaskOutput.Page page = byKey.readPage(range, ReadProtocol.MAX_INLINE_BYTES);
+        joinCells(page.cells())
+            .forEach(cells -> merge.packPartial(cells).forEach(output::addPacked));
+        range = page.next();
+      }
+      output.seal();
+      return output;
+    }
+  }
+
+  private static void moveResult(Entry entry, GroupMerge merge, TaskOutput output) {
     Deque<Batch> partials = new ArrayDeque<>();
     requireNonNull(entry.result).partials().forEach(partials::addAll);
     entry.result = null;
-    TaskOutput output = new TaskOutput(outputSpace, entry.task.getMemory(), Long.MAX_VALUE);
-    entry.output = output;
-    entry.valueBucketCount = merge.valueBucketCount();
     for (Batch partial = partials.pollFirst(); partial != null; partial = partials.pollFirst()) {
       List<Batch> packed = merge.packPartial(partial);
       entry.task.getMemory().releaseBytes(partial.estimateBytes());
       packed.forEach(output::addPacked);
     }
-    output.seal();
-    return output;
   }
 }
