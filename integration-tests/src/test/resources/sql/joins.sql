@@ -13,6 +13,12 @@ SELECT id FROM calls c LEFT JOIN towers t USING (tower) WHERE t.tower IS NULL
 SELECT id, t.tower FROM calls c JOIN towers t ON c.charge = t.height
 SELECT id, t.tower FROM calls c JOIN towers t ON c.seconds = t.height::float8
 SELECT count(*) FROM calls c JOIN towers t ON c.tower IS NOT DISTINCT FROM t.tower
+SELECT id, t.tower FROM calls c LEFT JOIN towers t ON nullif(c.tower, 3) IS NOT DISTINCT FROM nullif(t.tower, 4)::bigint
+SELECT a.kind, a.dropped, a.n, b.n FROM (SELECT kind, dropped, count(*) n FROM calls GROUP BY 1, 2) a JOIN (SELECT nullif(kind, 'k1') kind, dropped, max(id) n FROM calls GROUP BY 1, 2) b ON a.kind IS NOT DISTINCT FROM b.kind AND (a.dropped = b.dropped OR (b.dropped IS NULL AND a.dropped IS NULL))
+SELECT count(*), count(t.tower) FROM calls c LEFT JOIN towers t ON c.charge IS NOT DISTINCT FROM t.height
+SELECT count(*) FROM (SELECT seconds::float8 x, start_time::date d FROM calls) a, (SELECT nullif(id % 5, 2)::float8 x, start_time::date d FROM calls WHERE id < 40) b WHERE a.x IS NOT DISTINCT FROM b.x AND b.d IS NOT DISTINCT FROM a.d
+SELECT id FROM calls c WHERE NOT EXISTS (SELECT FROM (VALUES (''), ('k0'), (NULL)) v(kind) WHERE v.kind IS NOT DISTINCT FROM c.kind)
+SELECT a, b FROM (VALUES (0), (NULL), (1)) l(a) LEFT JOIN (VALUES (0, 'zero'), (NULL, 'null')) r(x, b) ON a = x OR (a IS NULL AND x IS NULL)
 SELECT count(*), sum(seconds) FROM calls CROSS JOIN regions
 SELECT a.id, b.id FROM calls a JOIN calls b USING (tower, seconds) WHERE a.id < b.id
 SELECT id, one FROM calls c LEFT JOIN (SELECT tower, 1 AS one FROM towers WHERE tower = 5) t USING (tower)

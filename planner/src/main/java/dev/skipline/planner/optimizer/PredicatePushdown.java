@@ -157,8 +157,9 @@ final class PredicatePushdown {
       onKept.addAll(extractCovered(conditions, kept.outputs()));
     }
     List<Plan> inputs = List.of(pushPredicates(kept, onKept), pushPredicates(tested, onTested));
-    return new Plan.Join(
-        join.kind(), inputs.get(keepsLeft ? 0 : 1), inputs.get(keepsLeft ? 1 : 0), conditions);
+    return NullSafeKeys.addKeys(
+        new Plan.Join(
+            join.kind(), inputs.get(keepsLeft ? 0 : 1), inputs.get(keepsLeft ? 1 : 0), conditions));
   }
 
   private static Plan pushIntoJoin(Plan.Join join, List<Expression> conjuncts) {
@@ -190,8 +191,12 @@ final class PredicatePushdown {
       right.addAll(transferComparisons(left, conditions, rightColumns));
     }
     left.addAll(impliedOnLeft);
-    return new Plan.Join(
-        kind, pushPredicates(join.left(), left), pushPredicates(join.right(), right), conditions);
+    return NullSafeKeys.addKeys(
+        new Plan.Join(
+            kind,
+            pushPredicates(join.left(), left),
+            pushPredicates(join.right(), right),
+            conditions));
   }
 
   /** Given {@code a < 5} and the condition {@code a = b}, returns {@code b < 5} for a target b. */

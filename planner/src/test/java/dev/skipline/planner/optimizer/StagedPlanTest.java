@@ -91,6 +91,22 @@ class StagedPlanTest implements BindingEnvironment {
   }
 
   @Test
+  void nullSafeComparisonsAreHashKeys() {
+    for (String condition :
+        List.of(
+            "c.subscriber IS NOT DISTINCT FROM s.subscriber",
+            "(s.subscriber IS NULL AND c.subscriber IS NULL) OR c.subscriber = s.subscriber")) {
+      for (String join : List.of("JOIN subscribers s ON %s", "FULL JOIN subscribers s ON %s")) {
+        assertThat(
+                formatPlan(
+                    planQuery("SELECT seconds FROM calls c " + join.formatted(condition))
+                        .buildFinalPlan()))
+            .containsPattern("Hash join \\(\\w+\\): coalesce");
+      }
+    }
+  }
+
+  @Test
   void buildsOnSmallerOfTwoLargeInputsWithoutReadingItAhead() {
     StagedPlan plan =
         planQuery("SELECT seconds, plan FROM subscribers JOIN calls USING (subscriber)");

@@ -145,16 +145,18 @@ public final class ReadService implements AutoCloseable {
       return startScan(
           request, arrayCache.acquireArrays(request.arrays(), Map.of(), task.getMemory()), task);
     }
-    CompletableFuture<CompletableFuture<Reply>> started =
-        RpcServer.runBlocking(() ->
-            startScan(
-                request,
-                arrayRelay.acquireArrays(
-                    request.arrays(), task.getCancellation(), task.getMemory()),
-                task));
-    CompletableFuture<Reply> reply = started.thenCompose(scan -> scan);
-    var _ = reply.whenComplete((_, _) -> started.thenAccept(scan -> scan.cancel(false)));
-    return reply;
+    return RpcServer.runBlocking(() -> {
+      CompletableFuture<Reply> reply =
+          startScan(
+              request,
+              arrayRelay.acquireArrays(request.arrays(), task.getCancellation(), task.getMemory()),
+              task);
+      try {
+        return task.getCancellation().awaitResult(reply);
+      } finally {
+        reply.cancel(false);
+      }
+    });
   }
 
   private CompletableFuture<Reply> startScan(
