@@ -66,7 +66,7 @@ A harness without RPC, for 60 nodes with 1.6 million rows each and 16 million su
 | Merge | 11.6, 13.3 | 15.1, 15.9 |
 | Bytes per row | 6.2 | 6.3 |
 
-Rows that skip the hash table now skip the aggregator too, and their cells are not copied again. MERGE_NOTE
+Rows that skip the hash table now skip the aggregator too, and their cells are not copied again.
 
 **What failed.**
 
