@@ -55,3 +55,24 @@ So the machines were busy with work that can be avoided, and the tail was the sl
 
 The question: with learning on and its builds included, what rate does the blend hold on 30 nodes of 4 cores, and what takes the CPU once learning has settled? The
 rehearsal has too few subscribers per node and too few nodes to say.
+
+Commit 3c8f6cc, with the first round of changes: learning on, work stealing, scheduling by statement size, joins to cached lookup tables and cheaper distinct counts.
+It ran on 30 storage nodes of 4 cores and 16 GB and four brokers of 8 cores, with 2M rows an hour × 40 columns for 40 days (1.9 billion rows, 16M subscribers), the
+tuning templates and a load every minute. The runs followed each other on one cluster, each once. Afterwards, 150 fresh queries of the blend had the answers of `skipline.pruning = off`.
+
+| Traffic | Failed | Short p99, ms | Storage CPU ms per answer: processes; queries alone | Broker CPU ms |
+|---|---|---|---|---|
+| Blend, 300/s, 240 s from nothing learned | 31% in the first 30 s, 1.9% in the last | Failures | 310; 137 in the last 40,000 | 19 |
+| Blend, 300/s, the next 170 s | 1.2% | 1,365 | 249; 164 | 17 |
+| Care, 900/s, 50 s | 0.04% | 1,277 | 60; 37 | 9.8 |
+| Reference, 900/s, 50 s | 0 | 370 | 62; 48 | 6.8 |
+
+The backfill took 284 s, and half of the loaders had ended at 216 s and 90% at 240 s.
+
+In the second run, the storage machines computed for 52% of the time, sent for 18%, waited for the host for 7% and were idle for 23%. A typical query took 42 ms: 18 on the
+network, 9 for the catalog, 6 on the slowest node, 5 for another broker's result and 3 on the broker. The slowest 1% of the answered ones took 4.8 s, of which 2.4 were in a node's queue and 1.5 waited for an identical query.
+
+- **One template decided the result.** An aggregate of per-subscriber aggregates took 46% of the CPU, and 84% of its long forms failed. Long drill-down queries took 30%.
+- **Refusals came late.** The failed queries had used 41% of all CPU, while the nodes were idle for 23% of the time.
+- **One slow machine,** which lost 37% of its CPU to the host, was the last node of a quarter of the slowest tenth of the queries.
+- **Lookups still contacted 14 to 27 nodes** although their indexes were built.
