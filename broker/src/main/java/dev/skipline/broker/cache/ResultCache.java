@@ -8,7 +8,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.skipline.broker.read.GroupQuery;
-import dev.skipline.broker.read.RemotePartials;
+import dev.skipline.broker.read.RemoteGroups;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
@@ -265,7 +265,7 @@ public final class ResultCache {
     }
     try {
       BatchCursor cursor = source.get();
-      return cursor instanceof RemotePartials
+      return cursor instanceof RemoteGroups
           ? cursor
           : bufferResult(cursor, entry, listener, context);
     } finally {

@@ -20,6 +20,11 @@ public interface PartStorage extends SynopsisSource {
     return false;
   }
 
+  /** Returns null if the storage nodes run no fragments. */
+  default @Nullable KeyedGrouper getKeyedGrouper() {
+    return null;
+  }
+
   /** Returns null if there is none. */
   default @Nullable SharedCache getSharedCache() {
     return null;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * on storage nodes, and those that the broker has. A fragment may take them as its input. Reading
  * the cursor instead merges them on the storage nodes and returns the final groups.
  */
-public final class RemotePartials implements BatchCursor {
+public final class RemotePartials implements RemoteGroups {
   private final ScanStream stream;
   private final GroupQuery query;
 

@@ -28,15 +28,14 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.rpc.TaskRequest;
+import dev.skipline.storage.part.BucketLayout;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.worker.read.ExchangeProtocol;
 import dev.skipline.worker.read.ReadProtocol;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -213,15 +212,12 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
   public StoredFile getFile(ScanTask task, UnaryOperator<Part> locator) {
     Part part = locator.apply(task.part());
     StoredFile file = part.segments().get(task.segmentIndex());
-    if (part.buckets() == null) {
-      return file;
-    }
     // All days of a bucket share a home replica, so that a lookup contacts only one of them.
-    long seed = HashCommon.murmurHash3((long) part.buckets().getBucket(task.segmentIndex()));
-    return file.replicas().stream()
-        .min(Comparator.comparingLong(nodeId -> HashCommon.murmurHash3(seed + nodeId)))
-        .map(file::withHomeReplica)
-        .orElse(file);
+    return part.buckets() == null || file.replicas().isEmpty()
+        ? file
+        : file.withHomeReplica(
+            BucketLayout.chooseHomeNode(
+                part.buckets().getBucket(task.segmentIndex()), file.replicas()));
   }
 
   @Override
@@ -443,7 +439,11 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
 
   private void addStatistics(ScanStatistics scanned) {
     readRowCount += scanned.rowsRead();
-    QueryStatistics statistics = context.getStatistics();
+    addStatistics(scanned, context.getStatistics());
+  }
+
+  /** Adds the reads of one reply to a statement's {@code statistics}. */
+  public static void addStatistics(ScanStatistics scanned, QueryStatistics statistics) {
     statistics.addCount(Counter.CHUNKS_READ, scanned.chunksRead());
     statistics.addCount(Counter.ROWS_READ, scanned.rowsRead());
     statistics.addCount(Counter.BYTES_READ, scanned.bytesRead());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.broker.dispatch.Dispatcher;
+import dev.skipline.broker.read.KeyedGrouper;
 import dev.skipline.broker.read.PartStorage;
 import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.read.SharedCache;
@@ -71,6 +72,11 @@ public final class RemotePartStorage implements PartStorage {
   @Override
   public boolean expectsRemoteMerge(long tableId, ScanOutput.Groups groups, long rowCount) {
     return rowCount >= Router.MIN_WIDE_SCAN_ROWS && router.isWideGrouping(tableId, groups);
+  }
+
+  @Override
+  public KeyedGrouper getKeyedGrouper() {
+    return merger;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.skipline.broker.dispatch.RemoteResults;
 import dev.skipline.broker.dispatch.StageOutput;
 import dev.skipline.broker.dispatch.TaskScheduler;
 import dev.skipline.broker.routing.RoutedNode;
+import dev.skipline.broker.scan.DistributedScan;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
@@ -51,11 +52,24 @@ abstract class ConsumerStage implements Stage {
 
   private static final int BROKER_BYTES_PER_INPUT_BYTE = 8;
 
-  /** One task's work; {@code preferredNodeIds} is as in {@link TaskScheduler.Work}. */
+  /**
+   * One task's work; {@code preferredNodeIds} is as in {@link TaskScheduler.Work}.
+   *
+   * @param allowedNodeIds the nodes that store the segments which it reads; null if it reads none
+   */
   record TaskPlan(
       Supplier<ExchangeProtocol.FragmentTask> request,
       long inputBytes,
-      List<Integer> preferredNodeIds) {}
+      List<Integer> preferredNodeIds,
+      @Nullable Set<Integer> allowedNodeIds) {
+
+    TaskPlan(
+        Supplier<ExchangeProtocol.FragmentTask> request,
+        long inputBytes,
+        List<Integer> preferredNodeIds) {
+      this(request, inputBytes, preferredNodeIds, null);
+    }
+  }
 
   /**
    * @param isDeterministic whether the tasks put the same rows in each bucket if they run again
@@ -82,6 +96,11 @@ abstract class ConsumerStage implements Stage {
 
   /** Plans the tasks once the inputs are complete. May throw {@link SourceLostException}. */
   abstract Layout planTasks();
+
+  /** Whether the broker cannot run the tasks itself. */
+  boolean requiresStorageNodes() {
+    return false;
+  }
 
   @Override
   public void completeOutputs() {
@@ -163,7 +182,22 @@ abstract class ConsumerStage implements Stage {
     return layout;
   }
 
+  /** Throws CLUSTER_UNAVAILABLE unless a healthy node can run {@code task}. */
+  void checkAllowedNodes(TaskPlan task) {
+    if (task.allowedNodeIds != null
+        && task.allowedNodeIds.stream()
+            .map(context.router()::findNode)
+            .noneMatch(node -> node != null && node.isHealthy())) {
+      throw new SqlException(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "no healthy storage node has all segments of an index bucket");
+    }
+  }
+
   private boolean runsOnBroker(List<TaskPlan> tasks, int round) {
+    if (requiresStorageNodes()) {
+      return false;
+    }
     if (listRemoteSources().isEmpty()) {
       return StageOutput.sumBytes(listSources()) <= context.policy().maxBrokerBytes();
     }
@@ -213,6 +247,13 @@ abstract class ConsumerStage implements Stage {
           }
 
           @Override
+          public boolean allowsNode(int task, RoutedNode node) {
+            Set<Integer> allowedIds = tasks.get(task).allowedNodeIds;
+            checkAllowedNodes(tasks.get(task));
+            return allowedIds == null || allowedIds.contains(node.getId());
+          }
+
+          @Override
           public int getMaxNodeCount() {
             return TaskLayout.countConsumerNodes(
                 StageOutput.sumBytes(listSources()),
@@ -248,6 +289,18 @@ abstract class ConsumerStage implements Stage {
 
   private StageOutput createOutput(RoutedNode node, ReadProtocol.Body body) {
     context.query().getStatistics().addCount(QueryStatistics.Counter.EXCHANGE_TASKS, 1);
+    if (body instanceof ReadProtocol.Unreadable unreadable) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "storage node %s cannot read segment %s",
+          node.getName(),
+          unreadable.file());
+    }
+    DistributedScan.addStatistics(
+        body instanceof ReadProtocol.RetainedResult held
+            ? held.statistics()
+            : ((ReadProtocol.Scanned) body).result().statistics(),
+        context.query().getStatistics());
     if (body instanceof ReadProtocol.RetainedResult held) {
       RemoteResult result = new RemoteResult(node, held, List.of());
       remoteOutputs.addResult(result);

@@ -45,39 +45,53 @@ public final class GroupExchange implements RemoteMerger {
       GroupQuery query,
       List<Batch> brokerPartials,
       QueryContext queryContext) {
-    MemoryBudget memory = queryContext.getMemory();
-    StageContext context =
-        StageContext.create(
-            router,
-            queryContext,
-            ExchangePolicy.DEFAULT,
-            new OperatorContext(
-                memory, queryContext.getCancellation(), router.getSpillSpace(), Map.of()));
+    StageContext context = createContext(queryContext);
     ScanStage partials = ScanStage.ofPartials(context, scan, query, brokerPartials);
     GroupMerge merge = requireNonNull(partials.getMerge());
+    Fragment fragment = createFragment(query.groups(), merge.selection());
+    BatchCursor cursor =
+        gatherRows(
+            context, new ComputeStage(context, fragment, List.of(partials), List.of()), fragment);
+    return merge.valueBucketCount() == 0
+        ? cursor
+        : addCounts(cursor, query, queryContext.getMemory());
+  }
+
+  @Override
+  public BatchCursor groupRows(Tasks tasks, GroupQuery query, QueryContext queryContext) {
+    StageContext context = createContext(queryContext);
+    Fragment fragment = createFragment(query.groups(), query.selection());
+    return gatherRows(context, KeyedStage.runStage(context, tasks, query, fragment), fragment);
+  }
+
+  private StageContext createContext(QueryContext query) {
+    return StageContext.create(
+        router,
+        query,
+        ExchangePolicy.DEFAULT,
+        new OperatorContext(
+            query.getMemory(), query.getCancellation(), router.getSpillSpace(), Map.of()));
+  }
+
+  /** Returns the fragment that sends a task's first final groups to the broker. */
+  private static Fragment createFragment(ScanOutput.Groups groups, GroupSelection selection) {
     List<ColumnReference> columns = new ArrayList<>();
     Stream.concat(
-            query.groups().keys().stream().map(Expression::type),
-            query.groups().aggregates().stream().map(AggregateCall::type))
+            groups.keys().stream().map(Expression::type),
+            groups.aggregates().stream().map(AggregateCall::type))
         .forEach(type -> columns.add(new ColumnReference(columns.size(), type)));
     Plan merged = Fragment.createInput(0, columns);
-    GroupSelection selection = merge.selection();
-    Plan taskPlan =
+    return new Fragment(
+        merged,
         selection.limit() == ScanOutput.NO_LIMIT
             ? merged
-            : new Plan.Sort(merged, selection.order(), selection.limit());
-    Stage stage =
-        new ComputeStage(
-            context,
-            new Fragment(
-                merged,
-                taskPlan,
-                new Partitioning.Single(),
-                List.of(List.copyOf(columns.subList(0, query.groups().keys().size())))),
-            List.of(partials),
-            List.of());
-    BatchCursor cursor = new GatherCursor(context, stage, Vectors.getTypes(columns));
-    return merge.valueBucketCount() == 0 ? cursor : addCounts(cursor, query, memory);
+            : new Plan.Sort(merged, selection.order(), selection.limit()),
+        new Partitioning.Single(),
+        List.of(List.copyOf(columns.subList(0, groups.keys().size()))));
+  }
+
+  private static BatchCursor gatherRows(StageContext context, Stage stage, Fragment fragment) {
+    return new GatherCursor(context, stage, Vectors.getTypes(fragment.taskPlan().outputs()));
   }
 
   /** Combines the distinct counts that {@code cursor} has for each bucket of values. */

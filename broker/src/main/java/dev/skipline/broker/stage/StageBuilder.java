@@ -2,6 +2,7 @@ package dev.skipline.broker.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.read.RemoteGroups;
 import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
@@ -29,6 +30,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the stages of one gather. */
 public final class StageBuilder {
+  /** A stage that has run, and also {@code consumer} over its groups if that is set. */
+  private record KeyedGroups(Stage stage, @Nullable Fragment consumer) implements RemoteGroups {
+
+    @Override
+    public @Nullable Batch readBatch() {
+      throw new IllegalStateException("only a later stage reads the outputs of a keyed stage");
+    }
+
+    @Override
+    public void close() {
+      stage.close();
+    }
+  }
+
   private final StageContext context;
   private final Function<Plan.RemoteScan, LearningReader> readers;
   private final BrokerPlans plans;
@@ -52,7 +67,7 @@ public final class StageBuilder {
   public BatchCursor openGather(FragmentedPlan.Gather gather) {
     BatchCursor rows;
     try {
-      boolean hasRemoteGroups = scanGroups(gather.stage());
+      boolean hasRemoteGroups = scanGroups(gather.stage(), null);
       Plan brokerPlan = gather.brokerPlan();
       rows =
           brokerPlan != null && !hasRemoteGroups && context.policy().maxBrokerBytes() >= 0
@@ -82,19 +97,45 @@ public final class StageBuilder {
     };
   }
 
-  /** Scans the groups below {@code plan}, and returns whether any stay on the storage nodes. */
-  private boolean scanGroups(StagePlan plan) {
+  /**
+   * Scans the groups below {@code plan}, and returns whether any stay on the storage nodes.
+   *
+   * @param consumer the fragment whose only input is {@code plan}, or null
+   */
+  private boolean scanGroups(StagePlan plan, @Nullable Fragment consumer) {
     boolean hasRemoteGroups = false;
     if (plan instanceof StagePlan.Groups(Plan.RemoteScan scan)
         && !scannedGroups.containsKey(scan)) {
-      BatchCursor groups = readers.apply(scan).executeKeepingPartials();
+      Fragment fragment =
+          consumer != null
+              ? consumer
+              : Fragment.of(Fragment.createInput(0, scan.outputs()), partitionGroups(scan));
+      BatchCursor groups =
+          readers
+              .apply(scan)
+              .executeKeepingPartials((tasks, query, _) ->
+                  new KeyedGroups(KeyedStage.runStage(context, tasks, query, fragment), consumer));
       scannedGroups.put(scan, groups);
-      hasRemoteGroups = groups instanceof RemotePartials;
+      hasRemoteGroups = groups instanceof RemoteGroups;
     }
     for (StagePlan input : plan.getInputs()) {
-      hasRemoteGroups |= scanGroups(input);
+      hasRemoteGroups |= scanGroups(input, findSoleConsumer(plan));
     }
     return hasRemoteGroups;
+  }
+
+  private static @Nullable Fragment findSoleConsumer(StagePlan plan) {
+    return plan instanceof StagePlan.Compute compute
+            && compute.inputs().size() == 1
+            && DivisibleWindows.match(compute.fragment()) == null
+        ? compute.fragment()
+        : null;
+  }
+
+  private static Partitioning partitionGroups(Plan.RemoteScan scan) {
+    int keyCount = ((ScanOutput.Groups) scan.output()).keys().size();
+    return new Partitioning.Hash(
+        List.copyOf(scan.outputs().subList(0, keyCount)), Partitioning.NullKeys.GROUP);
   }
 
   private BatchCursor openLeaf(Plan leaf) {
@@ -107,6 +148,14 @@ public final class StageBuilder {
   }
 
   private Stage createStage(StagePlan plan) {
+    if (plan.getInputs().size() == 1
+        && plan.getInputs().getFirst() instanceof StagePlan.Groups(Plan.RemoteScan scan)
+        && scannedGroups.get(scan) instanceof KeyedGroups groups
+        && groups.consumer != null
+        && groups.consumer.equals(findSoleConsumer(plan))) {
+      scannedGroups.remove(scan);
+      return groups.stage;
+    }
     List<Stage> inputs = plan.getInputs().stream().map(this::createStage).toList();
     return switch (plan) {
       case StagePlan.Scan scan -> {
@@ -157,6 +206,10 @@ public final class StageBuilder {
 
   private Stage createGroupsStage(Plan.RemoteScan scan) {
     ScanOutput.Groups groups = (ScanOutput.Groups) scan.output();
+    if (scannedGroups.get(scan) instanceof KeyedGroups keyed && keyed.consumer == null) {
+      scannedGroups.remove(scan);
+      return keyed.stage;
+    }
     if (scannedGroups.get(scan) instanceof RemotePartials partials
         && partials.getStream() instanceof DistributedScan stream
         && !stream.splitsByValue(groups)) {
@@ -164,11 +217,6 @@ public final class StageBuilder {
       return ScanStage.ofPartials(
           context, stream, partials.getQuery(), partials.takeBrokerPartials());
     }
-    List<Expression> keys = List.copyOf(scan.outputs().subList(0, groups.keys().size()));
-    return new BrokerStage(
-        context,
-        () -> openLeaf(scan),
-        scan.outputs(),
-        new Partitioning.Hash(keys, Partitioning.NullKeys.GROUP));
+    return new BrokerStage(context, () -> openLeaf(scan), scan.outputs(), partitionGroups(scan));
   }
 }

@@ -1,6 +1,7 @@
 package dev.skipline.broker.table;
 
 import dev.skipline.broker.cache.SynopsisAggregates;
+import dev.skipline.broker.read.KeyedGrouper;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -119,8 +120,9 @@ public final class LearningReader {
   }
 
   /** See {@link TableReader#executeKeepingPartials}. */
-  public BatchCursor executeKeepingPartials() {
-    return callWithFallback(TableReader::executeKeepingPartials, this::finishScans);
+  public BatchCursor executeKeepingPartials(KeyedGrouper grouper) {
+    return callWithFallback(
+        selected -> selected.executeKeepingPartials(grouper), this::finishScans);
   }
 
   public BatchCursor executeQuery() {

@@ -1,11 +1,14 @@
 package dev.skipline.broker.table;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.broker.cache.GroupCollector;
 import dev.skipline.broker.cache.JoinInputs;
 import dev.skipline.broker.cache.PeriodResults;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.IndexReader;
+import dev.skipline.broker.read.KeyedGrouper;
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.broker.read.PartStorage;
 import dev.skipline.broker.read.RemotePartials;
@@ -14,6 +17,8 @@ import dev.skipline.broker.topgroups.ExtremeRowGroupsReader;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.broker.topgroups.TopGroupsQuery;
 import dev.skipline.broker.topgroups.TopGroupsReader;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.vector.Batch;
@@ -23,6 +28,7 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.access.GroupingIndexes;
+import dev.skipline.planner.access.KeyedPlan;
 import dev.skipline.planner.access.PartPruner;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.ReadObserver;
@@ -46,6 +52,9 @@ public final class TableReader {
   private final AccessPlanner planner;
 
   private boolean keepsPartials;
+
+  /** Null if no {@link KeyedPlan} may run. */
+  private @Nullable KeyedGrouper keyedGrouper;
 
   /** Larger groups are streamed, as {@link #keptPartials}. */
   private long maxCollectedBytes;
@@ -75,19 +84,25 @@ public final class TableReader {
     maxCollectedBytes = context.getMemory().getLimitBytes() / COLLECTED_MEMORY_DIVISOR;
     scanner = new PartScanner(query.table(), storage, context, observer);
     planner = new AccessPlanner(query, scanner.pruner());
+    keyedGrouper = storage.getKeyedGrouper();
   }
 
   /** Returns a line per projection that the query would read. */
   public List<String> explainQuery() {
-    return planner.describePlan(planner.planAccess(planner.selectMatchingReads()));
+    AccessPlan plan = planner.planAccess(planner.selectMatchingReads());
+    KeyedPlan keyed = keyedGrouper == null ? null : planner.planKeyedGrouping(plan);
+    return keyed == null
+        ? planner.describePlan(plan)
+        : List.of(AccessPlanner.describeScan("Keyed", keyed.index().name(), keyed.indexReads()));
   }
 
   /**
    * Like {@link #executeQuery}, but returns {@link RemotePartials} if the groups are too many for a
-   * broker.
+   * broker, and the cursor of {@code grouper} for a {@link KeyedPlan}.
    */
-  public BatchCursor executeKeepingPartials() {
+  public BatchCursor executeKeepingPartials(KeyedGrouper grouper) {
     keepsPartials = true;
+    keyedGrouper = grouper;
     return executeQuery();
   }
 
@@ -142,8 +157,44 @@ public final class TableReader {
     if (query.output() instanceof ScanOutput.Rows rows) {
       return RowCursor.open(scanner, IndexReader.selectReads(scanner, plan, rows), rows);
     }
+    BatchCursor keyedGroups = readKeyedGroups(plan);
+    if (keyedGroups != null) {
+      return keyedGroups;
+    }
     List<Batch> batches = readGroups(plan, context.isPruningEnabled());
     return keptPartials != null ? keptPartials : new ChargedCursor(batches, context.getMemory());
+  }
+
+  /** Returns null if there is no {@link KeyedPlan}, or if it fails where {@code plan} may not. */
+  private @Nullable BatchCursor readKeyedGroups(AccessPlan plan) {
+    KeyedPlan keyed = keyedGrouper == null ? null : planner.planKeyedGrouping(plan);
+    if (keyed == null) {
+      return null;
+    }
+    PartPruner pruner = scanner.pruner();
+    var tasks =
+        new KeyedGrouper.Tasks(
+            keyed.key(),
+            keyed.getBucketCount(),
+            pruner.planTasks(keyed.indexReads(), _ -> 0),
+            pruner.planTasks(keyed.otherReads(), _ -> 0));
+    try {
+      BatchCursor groups =
+          requireNonNull(keyedGrouper)
+              .groupRows(
+                  tasks,
+                  new GroupQuery((ScanOutput.Groups) query.output(), query.groupSelection()),
+                  context);
+      context.getStatistics().addProjection(keyed.index().name());
+      return groups;
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE
+          && failure.getState() != SqlState.OUT_OF_MEMORY) {
+        throw failure;
+      }
+      context.checkCancellation();
+      return null;
+    }
   }
 
   private Optional<List<Batch>> readPeriods() {
@@ -223,6 +274,7 @@ public final class TableReader {
     TableReader reader =
         new TableReader(other, scanner.storage(), cache, history, context, scanner.observer());
     reader.maxCollectedBytes = Long.MAX_VALUE;
+    reader.keyedGrouper = null;
     return reader.readGroups(
         reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);
   }

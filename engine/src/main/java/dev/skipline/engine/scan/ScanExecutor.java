@@ -2,7 +2,10 @@ package dev.skipline.engine.scan;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.task.ResourceAccount;
+import dev.skipline.engine.plan.KeyedScan;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -86,6 +89,20 @@ public final class ScanExecutor implements AutoCloseable {
     var _ = job.getFirstDiskWait().thenRun(() -> admitColdJob(job, result, limit));
     job.startWorker();
     return result;
+  }
+
+  /** Prepares {@code keyed}, which runs on the threads that read its cursors. */
+  public KeyedAggregation openKeyedScan(
+      KeyedScan keyed,
+      MemoryBudget memory,
+      ResourceAccount account,
+      Function<FileId, Segment> segments) {
+    return new KeyedAggregation(
+        keyed,
+        new SegmentSource(
+            segments,
+            prefetchPool,
+            new ScanContext(true, memory, DiskScheduler.SHARED.openAccount(account))));
   }
 
   private void admitColdJob(ScanJob job, CompletableFuture<?> result, int limit) {

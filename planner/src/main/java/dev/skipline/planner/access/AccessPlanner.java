@@ -12,8 +12,10 @@ import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the {@link AccessPlan} of one table query, from the catalog and the manifests alone. */
 public final class AccessPlanner {
@@ -65,6 +67,13 @@ public final class AccessPlanner {
             matchingReads,
             timePlanning(() -> RollupPlan.create(pruner, query.predicate(), filter, groups)))
         : planWithoutRollups(matchingReads);
+  }
+
+  /** Returns the grouping by an index that is cheaper than {@code plan}, or null. */
+  public @Nullable KeyedPlan planKeyedGrouping(AccessPlan plan) {
+    return timePlanning(
+            () -> Optional.ofNullable(KeyedPlan.choosePlan(query, pruner, filter, plan)))
+        .orElse(null);
   }
 
   public AccessPlan planWithoutRollups(List<PartRead> matchingReads) {
@@ -127,7 +136,7 @@ public final class AccessPlanner {
     return lines;
   }
 
-  private static String describeScan(String kind, String name, List<PartRead> reads) {
+  public static String describeScan(String kind, String name, List<PartRead> reads) {
     return "%s scan on %s (parts in time range: %s, their rows: %s)"
         .formatted(kind, name, reads.size(), PartRead.sumRows(reads));
   }

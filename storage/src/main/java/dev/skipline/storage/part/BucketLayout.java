@@ -2,6 +2,10 @@ package dev.skipline.storage.part;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -39,6 +43,13 @@ public record BucketLayout(int bucketCount, List<Integer> hashRanges) {
 
   public static int computeBucket(int hash, int bucketCount) {
     return hash * bucketCount / KeyHash.LIMIT;
+  }
+
+  /** Returns the one of {@code nodeIds} that reads all days of {@code bucket} if it can. */
+  public static int chooseHomeNode(int bucket, Collection<Integer> nodeIds) {
+    long seed = HashCommon.murmurHash3((long) bucket);
+    return Collections.min(
+        nodeIds, Comparator.comparingLong(nodeId -> HashCommon.murmurHash3(seed + nodeId)));
   }
 
   public int getBucket(int segment) {

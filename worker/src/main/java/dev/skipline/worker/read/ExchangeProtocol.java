@@ -1,6 +1,7 @@
 package dev.skipline.worker.read;
 
 import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Batch;
@@ -8,6 +9,7 @@ import dev.skipline.engine.exchange.Fragment;
 import dev.skipline.engine.exchange.FragmentRunner;
 import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.PageRange;
+import dev.skipline.engine.plan.KeyedScan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcMethod;
@@ -71,12 +73,26 @@ public final class ExchangeProtocol {
     }
   }
 
-  /** Runs a fragment over some buckets of its inputs. */
+  /**
+   * Runs a fragment over some buckets of its inputs.
+   *
+   * @param keyed if set, the fragment reads its groups, to which the only input adds rows
+   */
   public record FragmentTask(
       EncodedFragment fragment,
       List<TaskInput> inputs,
       FragmentRunner.Runs runs,
-      TaskLimits limits) {}
+      TaskLimits limits,
+      @Tag(200) @Nullable KeyedScan keyed) {
+
+    public FragmentTask(
+        EncodedFragment fragment,
+        List<TaskInput> inputs,
+        FragmentRunner.Runs runs,
+        TaskLimits limits) {
+      this(fragment, inputs, runs, limits, null);
+    }
+  }
 
   /** Runs a fragment over the rows or partial aggregates of a scan request. */
   public record ScanFragment(EncodedFragment fragment, TaskLimits limits) {}

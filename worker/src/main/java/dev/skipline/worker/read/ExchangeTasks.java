@@ -14,11 +14,14 @@ import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.operator.OperatorContext;
 import dev.skipline.engine.partition.BucketBounds;
+import dev.skipline.engine.plan.KeyedScan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.engine.scan.KeyedAggregation;
 import dev.skipline.engine.spill.SpillSpace;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeTask;
 import dev.skipline.rpc.RpcClient;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -50,6 +54,7 @@ final class ExchangeTasks {
 
   static final int PREEMPTIBLE_SLOT_COUNT = Math.ceilDiv(MAX_THREAD_COUNT, 2);
   private static final int MIN_CHUNKS_PER_THREAD = 16;
+  private static final int MIN_RANGES_PER_THREAD = 2;
 
   private final RpcClient client;
   private final RetainedResults results;
@@ -74,14 +79,19 @@ final class ExchangeTasks {
     return CpuScheduler.getShared().callScheduled(task.getAccount(), boundWork);
   }
 
-  ReadProtocol.Body runFragment(ExchangeProtocol.FragmentTask request, NodeTask task) {
+  ReadProtocol.Body runFragment(
+      ExchangeProtocol.FragmentTask request,
+      NodeTask task,
+      BiFunction<KeyedScan, MemoryBudget, KeyedAggregation> keyedOpener) {
     return scheduler.runTask(
-        task, (cancellation, memory) -> runAttempt(request, task, cancellation, memory));
+        task,
+        (cancellation, memory) -> runAttempt(request, task, keyedOpener, cancellation, memory));
   }
 
   private ReadProtocol.Body runAttempt(
       ExchangeProtocol.FragmentTask request,
       NodeTask task,
+      BiFunction<KeyedScan, MemoryBudget, KeyedAggregation> keyedOpener,
       Cancellation cancellation,
       MemoryBudget memory) {
     var environment = new PageFetcher.Environment(client, results, cancellation, memory);
@@ -98,9 +108,32 @@ final class ExchangeTasks {
           request.limits(),
           0,
           output -> {
-            createRunner(request.fragment().decode(memory), cancellation, memory)
-                .runOnBuckets(inputs, request.runs(), output);
-            return ScanStatistics.ZERO;
+            FragmentRunner runner =
+                createRunner(request.fragment().decode(memory), cancellation, memory);
+            KeyedScan keyed = request.keyed();
+            if (keyed == null) {
+              runner.runOnBuckets(inputs, request.runs(), output);
+              return ScanStatistics.ZERO;
+            }
+            try (KeyedAggregation groups = keyedOpener.apply(keyed, memory)) {
+              cancellation.addListener(groups.getCancellation()::cancel);
+              int[] bounds = request.runs().bucketBounds();
+              groups.addRows(
+                  inputs
+                      .getFirst()
+                      .reader()
+                      .openRows(
+                          Vectors.getTypes(KeyedScan.listInputColumns(keyed.groups())),
+                          bounds[0],
+                          bounds[1]));
+              runOnThreads(
+                  groups.getRangeCount() / MIN_RANGES_PER_THREAD,
+                  runner.fragment(),
+                  task,
+                  () -> runner.runOnRows(groups.openCursor(), output),
+                  groups::discardRemaining);
+              return groups.getStatistics();
+            }
           });
     } catch (SourceLostException loss) {
       return loss.getReport();
@@ -131,39 +164,54 @@ final class ExchangeTasks {
       NodeTask task) {
     int chunkCount = SlicedScan.countChunks(scans);
     Fragment fragment = request.fragment().decode(task.getMemory());
+    int usefulCount = Math.clamp(chunkCount / MIN_CHUNKS_PER_THREAD, 1, MAX_THREAD_COUNT);
+    SlicedScan scan = new SlicedScan(scans, scanOutput, scanner, task, usefulCount);
+    return results.writeOutput(
+        task,
+        request.limits(),
+        chunkCount,
+        output -> {
+          runOnThreads(
+              usefulCount,
+              fragment,
+              task,
+              () ->
+                  createRunner(fragment, task.getCancellation(), task.getMemory())
+                      .runOnRows(scan.openCursor(), output),
+              scan::discardRemaining);
+          return scan.getStatistics();
+        });
+  }
+
+  /**
+   * Runs {@code work} on up to {@code usefulCount} threads, as far as permits are free, and calls
+   * {@code stopper} when one of them fails.
+   */
+  private void runOnThreads(
+      int usefulCount, Fragment fragment, NodeTask task, Runnable work, Runnable stopper) {
     // Each thread hashes the literal rows for itself.
     long maxThreadCount =
         Math.min(
-            Math.min(MAX_THREAD_COUNT, chunkCount / MIN_CHUNKS_PER_THREAD),
+            Math.min(MAX_THREAD_COUNT, usefulCount),
             task.getMemory().getLimitBytes() / (8 * fragment.sumLiteralBytes() + 1));
     int threadCount = 1;
     while (threadCount < maxThreadCount && extraScanThreads.tryAcquire()) {
       threadCount++;
     }
-    int finalThreadCount = threadCount;
     try {
-      SlicedScan scan = new SlicedScan(scans, scanOutput, scanner, task, threadCount);
-      return results.writeOutput(
+      runThreads(
+          threadCount,
           task,
-          request.limits(),
-          chunkCount,
-          output -> {
-            runThreads(
-                finalThreadCount,
-                task,
-                () -> {
-                  try {
-                    createRunner(fragment, task.getCancellation(), task.getMemory())
-                        .runOnRows(scan.openCursor(), output);
-                  } catch (RuntimeException | Error failure) {
-                    scan.discardRemaining();
-                    throw failure;
-                  }
-                });
-            return scan.getStatistics();
+          () -> {
+            try {
+              work.run();
+            } catch (RuntimeException | Error failure) {
+              stopper.run();
+              throw failure;
+            }
           });
     } finally {
-      extraScanThreads.release(finalThreadCount - 1);
+      extraScanThreads.release(threadCount - 1);
     }
   }
 

@@ -87,7 +87,7 @@ public final class ReadService implements AutoCloseable {
         (request, task) -> runTask(task, () -> files.readManifests(request)));
     server.registerTask(
         ExchangeProtocol.RUN_FRAGMENT,
-        (request, task) -> runTask(task, () -> exchangeTasks.runFragment(request, task)));
+        (request, task) -> runTask(task, () -> runFragment(request, task)));
     server.registerTask(
         ExchangeProtocol.COMBINE,
         (request, task) -> runTask(task, () -> exchangeTasks.combinePartials(request, task)));
@@ -212,6 +212,18 @@ public final class ReadService implements AutoCloseable {
             return reportFailure(failure);
           }
         });
+  }
+
+  private Body runFragment(ExchangeProtocol.FragmentTask request, NodeTask task) {
+    try {
+      return exchangeTasks.runFragment(
+          request,
+          task,
+          (keyed, memory) ->
+              executor.openKeyedScan(keyed, memory, task.getAccount(), files::getSegment));
+    } catch (SqlException failure) {
+      return reportFailure(failure);
+    }
   }
 
   /** Throws {@code failure} unless a segment is at fault. */

@@ -1,0 +1,22 @@
+package dev.skipline.broker.read;
+
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.planner.access.KeyedPlan;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.QueryContext;
+import java.util.List;
+
+/** Runs the grouping of a {@link KeyedPlan} on the storage nodes. */
+public interface KeyedGrouper {
+
+  /** The chunks of the reads of a {@link KeyedPlan}. */
+  record Tasks(
+      ColumnReference key, int bucketCount, List<ScanTask> indexTasks, List<ScanTask> otherTasks) {}
+
+  /**
+   * Returns once all chunks are read. Throws CLUSTER_UNAVAILABLE if no live node has all segments
+   * of a bucket, and the error of a segment that cannot be read.
+   */
+  BatchCursor groupRows(Tasks tasks, GroupQuery query, QueryContext context);
+}

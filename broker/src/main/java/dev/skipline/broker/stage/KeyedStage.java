@@ -1,0 +1,150 @@
+package dev.skipline.broker.stage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import dev.skipline.broker.read.GroupQuery;
+import dev.skipline.broker.read.KeyedGrouper;
+import dev.skipline.broker.scan.DistributedScan;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.engine.exchange.Fragment;
+import dev.skipline.engine.exchange.FragmentRunner;
+import dev.skipline.engine.exchange.PageRange;
+import dev.skipline.engine.exchange.Partitioning;
+import dev.skipline.engine.plan.KeyedScan;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.planner.access.KeyedPlan;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.fragment.PlanProperties;
+import dev.skipline.storage.part.BucketLayout;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.worker.read.ExchangeProtocol;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Runs a fragment over the groups of a {@link KeyedPlan}, with a task for each bucket of the index
+ * on a node that stores it. Its input stage partitions the rows that the index lacks.
+ */
+final class KeyedStage extends ConsumerStage {
+
+  /** The rows of one day in a range of keys, whose groups then fit the CPU cache. */
+  private static final long RANGE_DAY_ROW_COUNT = 48 << 10;
+
+  private final KeyedGrouper.Tasks tasks;
+  private final GroupQuery query;
+  private final Fragment fragment;
+
+  private KeyedStage(
+      StageContext context, KeyedGrouper.Tasks tasks, GroupQuery query, Fragment fragment) {
+    super(context, List.of(ScanStage.ofRows(context, () -> scanOtherRows(context, tasks, query))));
+    this.tasks = tasks;
+    this.query = query;
+    this.fragment = fragment;
+  }
+
+  /** Returns the stage once its tasks have ended; see {@link KeyedGrouper#groupRows}. */
+  static KeyedStage runStage(
+      StageContext context, KeyedGrouper.Tasks tasks, GroupQuery query, Fragment fragment) {
+    if (context.router().getFeatureLevel() < KeyedScan.FEATURE_LEVEL) {
+      throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "an upgrade is not finalized");
+    }
+    KeyedStage stage = new KeyedStage(context, tasks, query, fragment);
+    try {
+      stage.planTasks().tasks().forEach(stage::checkAllowedNodes);
+      context.permit().runStages(stage::completeOutputs);
+      return stage;
+    } catch (RuntimeException | Error failure) {
+      stage.close();
+      throw failure;
+    }
+  }
+
+  private static DistributedScan scanOtherRows(
+      StageContext context, KeyedGrouper.Tasks tasks, GroupQuery query) {
+    List<ColumnReference> columns = KeyedScan.listInputColumns(query.groups());
+    return ScanStage.startScan(
+        context,
+        tasks.otherTasks(),
+        new ScanOutput.Rows(List.copyOf(columns), List.of(), ScanOutput.NO_LIMIT),
+        Fragment.of(
+            Fragment.createInput(0, columns),
+            new Partitioning.Hash(List.of(tasks.key()), Partitioning.NullKeys.GROUP, null, true)));
+  }
+
+  @Override
+  boolean requiresStorageNodes() {
+    return true;
+  }
+
+  @Override
+  Layout planTasks() {
+    Map<Integer, List<ScanTask>> tasksByBucket =
+        tasks.indexTasks().stream()
+            .collect(
+                Collectors.groupingBy(
+                    task -> requireNonNull(task.part().buckets()).getBucket(task.segmentIndex())));
+    var encoded = ExchangeProtocol.EncodedFragment.encode(fragment);
+    return new Layout(
+        IntStream.range(0, tasks.bucketCount())
+            .mapToObj(
+                bucket -> planTask(bucket, tasksByBucket.getOrDefault(bucket, List.of()), encoded))
+            .toList(),
+        PlanProperties.isDeterministic(fragment) && PlanProperties.isDeterministic(query.groups()),
+        false);
+  }
+
+  private TaskPlan planTask(
+      int bucket, List<ScanTask> scans, ExchangeProtocol.EncodedFragment encoded) {
+    List<StoredFile> files =
+        scans.stream().map(scan -> scan.part().segments().get(scan.segmentIndex())).toList();
+    Set<Integer> holderIds = files.isEmpty() ? null : new HashSet<>(files.getFirst().replicas());
+    files.forEach(file -> requireNonNull(holderIds).retainAll(file.replicas()));
+    KeyedScan keyed =
+        new KeyedScan(
+            query.groups(),
+            query.selection().conjuncts(),
+            tasks.key(),
+            Streams.zip(
+                    scans.stream(),
+                    files.stream(),
+                    (scan, file) -> new SegmentScan(file.id(), scan.chunks(), scan.filter()))
+                .toList(),
+            BucketLayout.computeStartHash(bucket, tasks.bucketCount()),
+            BucketLayout.computeStartHash(bucket + 1, tasks.bucketCount()),
+            RANGE_DAY_ROW_COUNT * scans.stream().map(scan -> scan.part().day()).distinct().count());
+    return new TaskPlan(
+        () -> createRequest(keyed, bucket, encoded),
+        ScanTask.sumRows(scans),
+        holderIds == null || holderIds.isEmpty()
+            ? List.of()
+            : List.of(BucketLayout.chooseHomeNode(bucket, holderIds)),
+        holderIds);
+  }
+
+  private ExchangeProtocol.FragmentTask createRequest(
+      KeyedScan keyed, int bucket, ExchangeProtocol.EncodedFragment encoded) {
+    int[] bounds = {
+      BucketLayout.computeBucket(keyed.startHash(), Partitioning.BUCKET_COUNT),
+      BucketLayout.computeBucket(keyed.endHash() - 1, Partitioning.BUCKET_COUNT) + 1
+    };
+    return new ExchangeProtocol.FragmentTask(
+        encoded,
+        List.of(
+            StageContext.createInput(
+                inputs.getFirst().listOutputs(),
+                PageRange.ofBuckets(bounds[0], bounds[1]),
+                null,
+                bucket)),
+        new FragmentRunner.Runs(bounds, 0),
+        context.createLimits(tasks.bucketCount()),
+        keyed);
+  }
+}

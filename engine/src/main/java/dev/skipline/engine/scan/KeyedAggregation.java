@@ -1,0 +1,247 @@
+package dev.skipline.engine.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.aggregate.GroupFilter;
+import dev.skipline.engine.plan.KeyedScan;
+import dev.skipline.engine.plan.ScanStatistics;
+import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.io.DiskWaitListener;
+import dev.skipline.storage.part.KeyHash;
+import dev.skipline.storage.segment.ReadPlan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link KeyedScan} for one of its {@link KeyRanges} after another. A range's groups fit the
+ * CPU cache, and are final once the range has been read in all days. Several threads may each read
+ * a cursor of their own.
+ */
+public final class KeyedAggregation implements AutoCloseable {
+
+  private static final int MAX_ADDED_BLOCK_ROWS = 4096;
+
+  private static final DiskWaitListener SCHEDULER =
+      new DiskWaitListener() {
+        @Override
+        public void beginWait() {
+          CpuScheduler.beginWait();
+        }
+
+        @Override
+        public void endWait() {
+          CpuScheduler.endWait();
+        }
+      };
+
+  private final KeyedScan keyed;
+  private final SegmentSource segments;
+  private final ScanContext context;
+  private final KeyRanges ranges;
+  private final List<ColumnReference> inputColumns;
+  private final MemoryReservation inputMemory;
+
+  /** The rows that {@link #addRows} has added to each range. */
+  private final List<List<Batch>> inputByRange = new ArrayList<>();
+
+  private final AtomicInteger nextRange = new AtomicInteger();
+  private final AtomicReference<ScanStatistics> statistics =
+      new AtomicReference<>(ScanStatistics.ZERO);
+
+  KeyedAggregation(KeyedScan keyed, SegmentSource segments) {
+    this.keyed = keyed;
+    this.segments = segments;
+    context = segments.context();
+    ranges = callBound(() -> new KeyRanges(keyed, segments));
+    inputColumns = KeyedScan.listInputColumns(keyed.groups());
+    inputMemory = new MemoryReservation(context.getMemory());
+    while (inputByRange.size() < ranges.getCount()) {
+      inputByRange.add(new ArrayList<>());
+    }
+  }
+
+  private <T> T callBound(Supplier<T> work) {
+    return ScopedValue.where(DiskWaitListener.CURRENT, SCHEDULER)
+        .call(() -> context.callBound(work));
+  }
+
+  /** Returns what ends the work of all cursors within a chunk. */
+  public Cancellation getCancellation() {
+    return context.getCancellation();
+  }
+
+  public int getRangeCount() {
+    return ranges.getCount();
+  }
+
+  /**
+   * Adds those of {@code rows}, which have the {@link KeyedScan#listInputColumns}, that belong to
+   * the bucket. No cursor may be open yet.
+   */
+  public void addRows(BatchCursor rows) {
+    List<Batch> pending = new ArrayList<>();
+    long rowCount = 0;
+    for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+      inputMemory.addBytes(batch.estimateBytes());
+      pending.add(batch);
+      rowCount += batch.rowCount();
+      // Each range gets batches of a useful size.
+      if (rowCount >= Math.min(1 << 18, 256L * ranges.getCount())) {
+        divideRows(pending);
+        rowCount = 0;
+      }
+    }
+    divideRows(pending);
+  }
+
+  /** Moves the rows of {@code batches} to their ranges. */
+  private void divideRows(List<Batch> batches) {
+    Batch rows = Vectors.concatenateBatches(Vectors.getTypes(inputColumns), batches);
+    batches.clear();
+    LongVector keys = (LongVector) rows.getColumn(inputColumns.indexOf(keyed.key()));
+    IntArrayList[] rowsByRange = new IntArrayList[ranges.getCount()];
+    Arrays.setAll(rowsByRange, _ -> new IntArrayList());
+    for (int row = 0; row < rows.rowCount(); row++) {
+      int hash = keys.isNull(row) ? 0 : KeyHash.hashNumber(keys.values()[row]);
+      if (hash >= keyed.startHash() && hash < keyed.endHash()) {
+        rowsByRange[keys.isNull(row) ? 0 : ranges.findRange(keys.values()[row])].add(row);
+      }
+    }
+    for (int range = 0; range < rowsByRange.length; range++) {
+      int[] selected = rowsByRange[range].toIntArray();
+      for (int from = 0; from < selected.length; from += MAX_ADDED_BLOCK_ROWS) {
+        int to = Math.min(selected.length, from + MAX_ADDED_BLOCK_ROWS);
+        inputByRange
+            .get(range)
+            .add(rows.selectRows(Arrays.copyOfRange(selected, from, to), to - from));
+      }
+    }
+  }
+
+  /** Returns one thread's share of the final groups that pass the HAVING clause. */
+  public BatchCursor openCursor() {
+    return new RangeCursor();
+  }
+
+  /** Makes every cursor end after its current range. */
+  public void discardRemaining() {
+    nextRange.set(ranges.getCount());
+  }
+
+  /** Returns what the closed cursors have read. */
+  public ScanStatistics getStatistics() {
+    return requireNonNull(statistics.get()).withDiskUsage(context.getDisk().getUsage());
+  }
+
+  @Override
+  public void close() {
+    inputMemory.close();
+  }
+
+  private final class RangeCursor implements BatchCursor {
+    private final ChunkReader reader = new ChunkReader(context);
+    private final Aggregator aggregator = new Aggregator(keyed.groups(), context.getMemory());
+    private final GroupFilter groupFilter = new GroupFilter(keyed.conjuncts());
+    private final RowSelection selection = new RowSelection();
+    private final IdentityHashMap<Filter, ChunkFilter> filters = new IdentityHashMap<>();
+    private final Deque<Batch> batches = new ArrayDeque<>();
+    private boolean isClosed;
+
+    @Override
+    public @Nullable Batch readBatch() {
+      while (batches.isEmpty()) {
+        int range = nextRange.getAndIncrement();
+        if (range >= ranges.getCount()) {
+          return null;
+        }
+        batches.addAll(callBound(() -> aggregateRange(range)));
+      }
+      return batches.removeFirst();
+    }
+
+    private List<Batch> aggregateRange(int range) {
+      aggregator.clearGroups();
+      ChunkAggregator chunkAggregator = new ChunkAggregator(aggregator, reader);
+      ChunkFilter keyFilter =
+          new ChunkFilter(new Filter.InDomain(keyed.key(), ranges.getKeys(range)), reader);
+      for (KeyRanges.Chunk chunk : ranges.listChunks(range)) {
+        SegmentScan scan = keyed.scans().get(chunk.scanIndex());
+        ScopedValue.where(ReadPlan.CURRENT, () -> createReadPlan(chunk))
+            .call(() ->
+                segments.readSegment(
+                    scan.segment(),
+                    segment -> {
+                      reader.beginChunk(segment, chunk.index());
+                      addChunk(keyFilter, scan.filter(), chunkAggregator);
+                      reader.endChunk(0);
+                      return true;
+                    }));
+      }
+      chunkAggregator.flushStates();
+      for (Batch rows : inputByRange.set(range, List.of())) {
+        aggregator.addInput(id -> rows.getColumn(findInputIndex(id)), rows.rowCount());
+      }
+      return groupFilter.selectGroups(aggregator.buildFinalBatches());
+    }
+
+    private void addChunk(
+        ChunkFilter keyFilter, Filter rowFilter, ChunkAggregator chunkAggregator) {
+      Cancellation.checkCurrent();
+      ChunkFilter filter =
+          filters.computeIfAbsent(rowFilter, _ -> new ChunkFilter(rowFilter, reader));
+      int rowCount = reader.getRowCount();
+      selection.selectPages(
+          filter.prunePages(keyFilter.prunePages(ColumnChunk.getAllPages(rowCount))), rowCount);
+      keyFilter.retainMatches(selection);
+      filter.retainMatches(selection);
+      if (!selection.isEmpty()) {
+        chunkAggregator.addRows(selection);
+      }
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed) {
+        isClosed = true;
+        statistics.accumulateAndGet(reader.getStatistics(), ScanStatistics::plus);
+        aggregator.close();
+        reader.close();
+      }
+    }
+  }
+
+  private int findInputIndex(int columnId) {
+    return Iterables.indexOf(inputColumns, column -> column.column() == columnId);
+  }
+
+  private ReadPlan createReadPlan(KeyRanges.Chunk chunk) {
+    BitSet chunks = new BitSet();
+    chunks.set(chunk.index());
+    return new ReadPlan(
+        inputColumns.stream().mapToInt(ColumnReference::column).toArray(),
+        chunks,
+        ReadPlan.ALL_PAGES);
+  }
+}

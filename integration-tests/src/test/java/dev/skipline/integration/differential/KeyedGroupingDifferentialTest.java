@@ -1,0 +1,80 @@
+package dev.skipline.integration.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.integration.differential.DifferentialSession.Mode;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Groupings by the key of a covering index finish in its buckets, with PostgreSQL's results. */
+class KeyedGroupingDifferentialTest extends DifferentialTestBase {
+
+  /** $w is a time range. Each reads the index whether or not its plan has an exchange. */
+  private static final List<String> TEMPLATES =
+      List.of(
+          "SELECT plan, count(*), avg(total), max(call_count) FROM (SELECT plan, account, sum(seconds) AS total, count(*) AS call_count FROM calls WHERE $w GROUP BY 1, 2) AS accounts GROUP BY 1",
+          "SELECT count(*), count(account), sum(kinds) FROM (SELECT account, count(DISTINCT plan) AS kinds FROM calls WHERE $w AND seconds > 2 GROUP BY 1 HAVING max(seconds) > 20) AS accounts",
+          "SELECT account, sum(seconds) FROM calls WHERE $w GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 20",
+          "SELECT account, at::date, count(*) FROM calls WHERE $w GROUP BY 1, 2 HAVING count(*) > 9",
+          "SELECT * FROM (SELECT account, rank() OVER (PARTITION BY plan ORDER BY total DESC, account) AS position FROM (SELECT plan, account, sum(seconds) AS total FROM calls WHERE $w GROUP BY 1, 2) AS accounts) AS ranked WHERE position < 3",
+          "SELECT count(*), sum(a.total - b.total) FROM (SELECT account, sum(seconds) AS total FROM calls WHERE $w GROUP BY 1) AS a JOIN (SELECT account, min(seconds) AS total FROM calls GROUP BY 1) AS b USING (account)",
+          "SELECT count(*) FROM (SELECT account, sum(100 / seconds) FROM calls WHERE $w AND seconds <> 0 GROUP BY 1 HAVING sum(100 / seconds) > 50) AS accounts");
+
+  private final Random random = new Random(SEED);
+  private DifferentialSession session;
+
+  /** A day has enough rows for several buckets and ranges, one heavy key, and NULL keys. */
+  @BeforeEach
+  void createTable() throws Exception {
+    session = openSession();
+    session.createTable(
+        "calls",
+        "at timestamp, site int, account bigint, plan text, seconds int",
+        "time_column = 'at', cluster_by = 'site'");
+    loadRows(1, 280_000);
+    session.executeOnSkipline("CREATE INDEX by_account ON calls (account) INCLUDE (plan, seconds)");
+    loadRows(3, 20_000);
+  }
+
+  @AfterEach
+  void verifyResults() throws Exception {
+    try (var closed = session) {
+      closed.executeOnBoth("DROP TABLE calls");
+    }
+  }
+
+  private void loadRows(int dayCount, int rowCount) throws Exception {
+    session.loadQueryResult(
+        "calls",
+        """
+        SELECT CASE WHEN n %% 999 > 0 THEN timestamp '2024-11-01' + abs(hashint4(n)) %% %d * interval '1 second' END, n %% 9,
+          CASE WHEN n %% 50 = 0 THEN 7 WHEN n %% 50 > 1 THEN hashint4(n + %d) %% 40000 * 100000000000000 END,
+          'p' || nullif(n %% 5, 2), nullif(abs(hashint4(-n)) %% 30, 4)
+        FROM generate_series(1, %d) AS n
+        """
+            .formatted(dayCount * 86_400, random.nextInt(1 << 20), rowCount));
+  }
+
+  @Test
+  void bucketsFinishTheirGroups() throws Exception {
+    for (String exchange : List.of("auto", "always")) {
+      session.executeInEveryMode("SET skipline.exchange = " + exchange);
+      for (String template : TEMPLATES) {
+        String window =
+            random.nextBoolean()
+                ? "true"
+                : "at >= '2024-11-01 0%d:17' AND at < '2024-11-02 13:00'".formatted(random.nextInt(5));
+        String sql = template.replace("$w", window);
+        session.compareOutcomes(sql, Mode.UNCACHED);
+        assertThat(session.listProjections(sql)).as(sql).containsExactly("by_account");
+      }
+    }
+    session.compareOutcomes(
+        "SELECT account, sum(100 / seconds) FROM calls GROUP BY 1 HAVING count(*) > 9", Mode.UNCACHED);
+    assertThat(session.listProjections("SELECT account FROM calls WHERE at > '2024-11-03 23:00' GROUP BY 1"))
+        .isEmpty();
+  }
+}
