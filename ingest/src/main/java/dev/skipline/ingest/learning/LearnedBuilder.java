@@ -23,6 +23,7 @@ import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.access.LoadCoverage;
 import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.Template;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -225,7 +226,8 @@ final class LearnedBuilder {
         Template.of(table.schema(), learned.projection()) instanceof GroupTemplate template
             ? LearningCosts.estimateBuildNanos(
                 template, (double) footprint.rowCount() / Math.max(1, footprint.coveredRowCount()))
-            : LearningCosts.INDEX_BUILD_NANOS;
+            : IndexCosts.estimateBuildNanos(
+                LookupTemplate.of(table.schema(), table.getIndex(learned.id())));
     double predictedNanos = Math.max(rowNanos, benefits.predictBuildNanos(learned));
     AgeClasses ages = new AgeClasses(table);
     Set<Long> reservedLoads = state.collectReservedLoads();
