@@ -42,6 +42,9 @@ public final class PeriodResults {
 
   private static final int MAX_PERIOD_COUNT = 400;
 
+  private static final int MIN_SLICE_PERIOD_COUNT = 8;
+  private static final long MIN_SLICE_ROWS = 1 << 28;
+
   /** The broker collects all groups, so more of them stay in the exchange instead. */
   private static final double MAX_GROUP_COUNT = 1 << 18;
 
@@ -197,21 +200,45 @@ public final class PeriodResults {
         missingTimes = missingTimes.intersect(period.coverage.times().complement());
       }
     }
-    List<Batch> computed = computeGroups(missingTimes);
-    result.addAll(computed);
-    for (int index : missingIndexes) {
-      Period period = periods.get(index);
-      List<Batch> groups = selectGroups(computed, keyIndex, period.coverage.keys());
-      if (Batch.sumBytes(groups) <= cache.getMaxEntryBytes()) {
-        entries.get(index).publishResult(groups);
-        if (shared != null) {
-          shared.offerPartials(period.unit, groups, 0);
+    // The first slice also has the times outside all periods.
+    do {
+      List<Integer> slice = takeSlice(periods, missingIndexes);
+      LongDomain times = missingTimes;
+      for (int index : missingIndexes) {
+        times = times.intersect(periods.get(index).coverage.times().complement());
+      }
+      missingTimes = missingTimes.intersect(times.complement());
+      List<Batch> computed = computeGroups(times);
+      result.addAll(computed);
+      for (int index : slice) {
+        Period period = periods.get(index);
+        List<Batch> groups = selectGroups(computed, keyIndex, period.coverage.keys());
+        if (Batch.sumBytes(groups) <= cache.getMaxEntryBytes()) {
+          entries.get(index).publishResult(groups);
+          if (shared != null) {
+            shared.offerPartials(period.unit, groups, 0);
+          }
         }
       }
+      if (shared != null) {
+        shared.storeOffers();
+      }
+    } while (!missingIndexes.isEmpty());
+  }
+
+  /**
+   * Removes and returns the periods to compute next. A long series takes several scans, so that a
+   * query that times out still leaves its successors less to do.
+   */
+  private static List<Integer> takeSlice(List<Period> periods, List<Integer> indexes) {
+    List<Integer> slice = new ArrayList<>();
+    long rowCount = 0;
+    while (!indexes.isEmpty()
+        && (slice.size() < MIN_SLICE_PERIOD_COUNT || rowCount < MIN_SLICE_ROWS)) {
+      slice.add(indexes.removeFirst());
+      rowCount += PartRead.sumRows(periods.get(slice.getLast()).unit.reads());
     }
-    if (shared != null) {
-      shared.storeOffers();
-    }
+    return slice;
   }
 
   private static List<Batch> selectGroups(List<Batch> batches, int keyIndex, LongDomain keys) {

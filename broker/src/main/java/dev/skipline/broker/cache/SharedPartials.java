@@ -116,7 +116,8 @@ final class SharedPartials {
 
   void storeOffers() {
     if (!computedValues.isEmpty()) {
-      cache.storeValues(partition, computedValues);
+      cache.storeValues(partition, Map.copyOf(computedValues));
+      computedValues.clear();
     }
   }
 }

@@ -61,20 +61,24 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
   @Test
   void bucketsFinishTheirGroups() throws Exception {
     for (String exchange : List.of("auto", "always")) {
-      session.executeInEveryMode("SET skipline.exchange = " + exchange);
+      session.executeInEveryMode("SET skipline.distribution = " + exchange);
       for (String template : TEMPLATES) {
         String window =
             random.nextBoolean()
                 ? "true"
-                : "at >= '2024-11-01 0%d:17' AND at < '2024-11-02 13:00'".formatted(random.nextInt(5));
+                : "at >= '2024-11-01 0%d:17' AND at < '2024-11-02 13:00'"
+                    .formatted(random.nextInt(5));
         String sql = template.replace("$w", window);
         session.compareOutcomes(sql, Mode.UNCACHED);
         assertThat(session.listProjections(sql)).as(sql).containsExactly("by_account");
       }
     }
     session.compareOutcomes(
-        "SELECT account, sum(100 / seconds) FROM calls GROUP BY 1 HAVING count(*) > 9", Mode.UNCACHED);
-    assertThat(session.listProjections("SELECT account FROM calls WHERE at > '2024-11-03 23:00' GROUP BY 1"))
+        "SELECT account, sum(100 / seconds) FROM calls GROUP BY 1 HAVING count(*) > 9",
+        Mode.UNCACHED);
+    assertThat(
+            session.listProjections(
+                "SELECT account FROM calls WHERE at > '2024-11-03 23:00' GROUP BY 1"))
         .isEmpty();
   }
 }

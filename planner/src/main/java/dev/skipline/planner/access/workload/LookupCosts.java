@@ -116,14 +116,15 @@ final class LookupCosts {
         double searchNanos = (1 - estimateFetchShare(fetch, keyCount, baseNanos)) * unindexedNanos;
         if (!searches.isEmpty()) {
           usages.add(
-              createUsage(LookupTemplate.of(table.schema(), key, Set.of()), searches, searchNanos));
+              createUsage(
+                  table, LookupTemplate.of(table.schema(), key, Set.of()), searches, searchNanos));
         }
         if (!fetch.columns().isEmpty()) {
-          usages.add(createUsage(fetch, fetches, baseNanos - searchNanos));
+          usages.add(createUsage(table, fetch, fetches, baseNanos - searchNanos));
         }
       });
     }
-    return new WorkloadLog.Report(usages, computeSavings(totalNanos - unindexedNanos), 0);
+    return new WorkloadLog.Report(usages, computeSavings(totalNanos - unindexedNanos));
   }
 
   private static double sumRows(List<Scan> scans) {
@@ -161,7 +162,8 @@ final class LookupCosts {
   }
 
   /** Divides {@code nanos} among the days of {@code scans} by their rows. */
-  private TemplateUsage createUsage(LookupTemplate template, List<Scan> scans, double nanos) {
+  static TemplateUsage createUsage(
+      Table table, LookupTemplate template, List<Scan> scans, double nanos) {
     AgeClasses ages = new AgeClasses(table);
     double rowCount = sumRows(scans);
     double[] classNanos = new double[AgeClasses.COUNT];

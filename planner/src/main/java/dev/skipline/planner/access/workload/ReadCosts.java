@@ -49,8 +49,14 @@ final class ReadCosts {
    *
    * @param nodeCount the nodes that the statement has contacted
    * @param abortedRowCount the planned rows, if the scans did not end; otherwise 0
+   * @param exchangeBytes the results that stayed on the nodes
    */
-  record Totals(double cpuNanos, long readRowCount, int nodeCount, long abortedRowCount) {}
+  record Totals(
+      double cpuNanos,
+      long readRowCount,
+      int nodeCount,
+      long abortedRowCount,
+      long exchangeBytes) {}
 
   /**
    * One read.
@@ -101,7 +107,7 @@ final class ReadCosts {
           isRollup ? null : Filters.findDomain(read.filter(), window.timeColumn().column());
       LongDomain partTimes = LongDomain.ofRange(part.minTime(), part.maxTime());
       times = partTimes.intersect(requireNonNullElse(filtered, window.times()));
-      rowCount *= measureLength(times) / measureLength(partTimes);
+      rowCount *= times.measureLength() / partTimes.measureLength();
     }
     if (isRollup) {
       double rowsPerGroup =
@@ -116,18 +122,13 @@ final class ReadCosts {
     return part.projectionId() == Projection.BASE_ID;
   }
 
-  private static double measureLength(LongDomain times) {
-    double length = 0;
-    for (int index = 0; index < times.bounds().length; index += 2) {
-      length += (double) times.bounds()[index + 1] - (double) times.bounds()[index] + 1;
-    }
-    return length;
-  }
-
   WorkloadLog.Report createReport(LearningSettings settings) {
     WorkloadLog.Report lookups = new LookupCosts(query, plan, scans, totals).createReport(settings);
     projections.putAll(lookups.projections());
     List<TemplateUsage> usages = new ArrayList<>(lookups.templates());
+    WorkloadLog.Report keyed = KeyedCosts.createReport(query, plan, scans, totals, settings);
+    projections.putAll(keyed.projections());
+    usages.addAll(keyed.templates());
     TemplateUsage usage =
         query.output() instanceof ScanOutput.Groups groups
             ? findGroupUsage(groups, settings)
@@ -194,7 +195,7 @@ final class ReadCosts {
         double share =
             isWholeDay
                 ? 1
-                : measureLength(scan.times.intersect(wholeBuckets)) / measureLength(scan.times);
+                : scan.times.intersect(wholeBuckets).measureLength() / scan.times.measureLength();
         (isWholeDay ? dayNanos : hourNanos)[ages.findClass(part.day())] +=
             share * scan.rowCount * rowNanos;
         rowCount += share * scan.rowCount;

@@ -23,6 +23,7 @@ public final class ReadRecorder implements ReadObserver {
   private final QueryStatistics statistics;
   private final long earlierCpuNanos;
   private final long earlierRowCount;
+  private final long earlierExchangeBytes;
   private final Set<Integer> learnedIds = new HashSet<>();
   private final List<PartRead> scannedReads = new ArrayList<>();
   private @Nullable AccessPlan firstPlan;
@@ -33,6 +34,7 @@ public final class ReadRecorder implements ReadObserver {
     this.statistics = statistics;
     earlierCpuNanos = statistics.getCount(QueryStatistics.Counter.STORAGE_CPU_NANOS);
     earlierRowCount = statistics.getCount(QueryStatistics.Counter.ROWS_READ);
+    earlierExchangeBytes = statistics.getCount(QueryStatistics.Counter.EXCHANGE_BYTES);
   }
 
   @Override
@@ -90,7 +92,8 @@ public final class ReadRecorder implements ReadObserver {
             cpuNanos,
             statistics.getCount(QueryStatistics.Counter.ROWS_READ) - earlierRowCount,
             statistics.getContactedNodeCount(),
-            isAborted ? plannedRowCount : 0);
+            isAborted ? plannedRowCount : 0,
+            statistics.getCount(QueryStatistics.Counter.EXCHANGE_BYTES) - earlierExchangeBytes);
     log.addReport(new ReadCosts(query, firstPlan, scannedReads, totals).createReport(settings));
   }
 }
