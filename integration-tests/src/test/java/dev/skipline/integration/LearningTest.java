@@ -1,5 +1,6 @@
 package dev.skipline.integration;
 
+import java.util.concurrent.Callable;
 import static dev.skipline.integration.StorageFaults.waitUntil;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
@@ -482,6 +483,34 @@ class LearningTest {
         .hasMessageContaining("from 0 to 1000");
     assertThatThrownBy(() -> setOption("learning_half_life", "3600"))
         .hasMessageContaining("with the unit");
+  }
+
+  /** No index covers the rows of an open transaction, so they go through the exchange. */
+  @Test
+  void groupingsByAnIdentifierLearnACoveringIndex() throws Exception {
+    List<String> templates =
+        List.of(
+            "SELECT plan, count(*), max(total) FROM (SELECT plan, account, sum(amount) AS total FROM events WHERE amount <> %d GROUP BY 1, 2) AS accounts GROUP BY 1",
+            "SELECT account, count(*) FROM events WHERE amount <> %d GROUP BY 1 HAVING count(*) > 11",
+            "SELECT plan, count(DISTINCT account) FROM events WHERE amount <> %d GROUP BY 1");
+    Callable<Boolean> usesIndex =
+        () -> {
+          boolean isUsed = true;
+          for (String template : templates) {
+            isUsed &= usesLearnedProjection(template.formatted(random.nextInt(200)));
+          }
+          return isUsed;
+        };
+    waitUntil("the groupings read an index", usesIndex::call);
+    verifyQueries(templates);
+    executeSql(
+        connection,
+        "BEGIN; INSERT INTO events SELECT ts, site, kind, plan, nullif(account, 1001), amount FROM events WHERE account < 4000");
+    waitUntil("the index covers the committed rows", usesIndex::call);
+    verifyQueries(templates);
+    executeSql(connection, "ROLLBACK");
+    deleteLearnedFiles();
+    verifyQueries(templates);
   }
 
   /** The view is far smaller than the table, so it is the source of every later build. */

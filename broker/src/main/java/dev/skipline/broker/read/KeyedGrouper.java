@@ -2,6 +2,7 @@ package dev.skipline.broker.read;
 
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.plan.KeyedScan;
 import dev.skipline.planner.access.KeyedPlan;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
@@ -12,7 +13,13 @@ public interface KeyedGrouper {
 
   /** The chunks of the reads of a {@link KeyedPlan}. */
   record Tasks(
-      ColumnReference key, int bucketCount, List<ScanTask> indexTasks, List<ScanTask> otherTasks) {}
+      ColumnReference key, int bucketCount, List<ScanTask> indexTasks, List<ScanTask> otherTasks) {
+
+    /** Whether the nodes return partials, which no consumer can read before they are merged. */
+    public boolean returnsPartials(GroupQuery query) {
+      return KeyedScan.countsKey(query.groups(), key);
+    }
+  }
 
   /**
    * Returns once all chunks are read. Throws CLUSTER_UNAVAILABLE if no live node has all segments

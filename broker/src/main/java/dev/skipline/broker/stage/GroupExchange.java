@@ -61,7 +61,13 @@ public final class GroupExchange implements RemoteMerger {
   public BatchCursor groupRows(Tasks tasks, GroupQuery query, QueryContext queryContext) {
     StageContext context = createContext(queryContext);
     Fragment fragment = createFragment(query.groups(), query.selection());
-    return gatherRows(context, KeyedStage.runStage(context, tasks, query, fragment), fragment);
+    Stage stage = KeyedStage.runStage(context, tasks, query, fragment);
+    return gatherRows(
+        context,
+        stage.getMerge() == null
+            ? stage
+            : new ComputeStage(context, fragment, List.of(stage), List.of()),
+        fragment);
   }
 
   private StageContext createContext(QueryContext query) {

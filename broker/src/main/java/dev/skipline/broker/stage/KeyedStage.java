@@ -11,6 +11,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.engine.exchange.Fragment;
 import dev.skipline.engine.exchange.FragmentRunner;
+import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.plan.KeyedScan;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a fragment over the groups of a {@link KeyedPlan}, with a task for each bucket of the index
@@ -41,16 +43,35 @@ final class KeyedStage extends ConsumerStage {
   private final KeyedGrouper.Tasks tasks;
   private final GroupQuery query;
   private final Fragment fragment;
+  private final @Nullable GroupMerge merge;
 
   private KeyedStage(
       StageContext context, KeyedGrouper.Tasks tasks, GroupQuery query, Fragment fragment) {
     super(context, List.of(ScanStage.ofRows(context, () -> scanOtherRows(context, tasks, query))));
     this.tasks = tasks;
     this.query = query;
-    this.fragment = fragment;
+    merge =
+        tasks.returnsPartials(query)
+            ? new GroupMerge(KeyedScan.replaceSets(query.groups()), query.selection(), 0)
+            : null;
+    this.fragment = merge == null ? fragment : createPartialFragment(merge.groups());
   }
 
-  /** Returns the stage once its tasks have ended; see {@link KeyedGrouper#groupRows}. */
+  private static Fragment createPartialFragment(ScanOutput.Groups groups) {
+    List<ColumnReference> columns = GroupMerge.listPartialColumns(groups);
+    return Fragment.of(
+        Fragment.createInput(0, columns),
+        groups.keys().isEmpty()
+            ? new Partitioning.Single()
+            : new Partitioning.Hash(
+                List.copyOf(columns.subList(0, groups.keys().size())),
+                Partitioning.NullKeys.GROUP));
+  }
+
+  /**
+   * Returns the stage once its tasks have ended; see {@link KeyedGrouper#groupRows}. If they return
+   * partials, it has a {@link #getMerge} and has not run {@code fragment}.
+   */
   static KeyedStage runStage(
       StageContext context, KeyedGrouper.Tasks tasks, GroupQuery query, Fragment fragment) {
     if (context.router().getFeatureLevel() < KeyedScan.FEATURE_LEVEL) {
@@ -77,6 +98,11 @@ final class KeyedStage extends ConsumerStage {
         Fragment.of(
             Fragment.createInput(0, columns),
             new Partitioning.Hash(List.of(tasks.key()), Partitioning.NullKeys.GROUP, null, true)));
+  }
+
+  @Override
+  public @Nullable GroupMerge getMerge() {
+    return merge;
   }
 
   @Override

@@ -114,7 +114,9 @@ public final class StageBuilder {
           readers
               .apply(scan)
               .executeKeepingPartials((tasks, query, _) ->
-                  new KeyedGroups(KeyedStage.runStage(context, tasks, query, fragment), consumer));
+                  new KeyedGroups(
+                      KeyedStage.runStage(context, tasks, query, fragment),
+                      tasks.returnsPartials(query) ? null : consumer));
       scannedGroups.put(scan, groups);
       hasRemoteGroups = groups instanceof RemoteGroups;
     }

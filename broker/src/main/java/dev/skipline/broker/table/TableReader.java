@@ -37,7 +37,9 @@ import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one table query from the cache, or else by executing its {@link AccessPlan}. */
@@ -202,7 +204,7 @@ public final class TableReader {
       return Optional.empty();
     }
     var statistics = new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context);
-    return new PeriodResults(scanner, cache, query, other -> collectGroups(other, false))
+    return new PeriodResults(scanner, cache, query, this::collectPeriodGroups)
         .readGroups(columnId -> statistics.describeColumn(query.table(), columnId).distinctCount());
   }
 
@@ -271,11 +273,25 @@ public final class TableReader {
 
   /** Returns the final batches of an auxiliary query, whatever their size. */
   private List<Batch> collectGroups(TableQuery other, boolean prunesGroups) {
+    TableReader reader = createAuxiliaryReader(other);
+    return reader.readGroups(
+        reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);
+  }
+
+  private List<Batch> collectPeriodGroups(TableQuery other) {
+    TableReader reader = createAuxiliaryReader(other);
+    AccessPlan plan = reader.planner.planAccess(reader.planner.selectMatchingReads());
+    try (BatchCursor keyed = reader.readKeyedGroups(plan)) {
+      return keyed == null
+          ? reader.readGroups(plan, false)
+          : Stream.generate(keyed::readBatch).takeWhile(Objects::nonNull).toList();
+    }
+  }
+
+  private TableReader createAuxiliaryReader(TableQuery other) {
     TableReader reader =
         new TableReader(other, scanner.storage(), cache, history, context, scanner.observer());
     reader.maxCollectedBytes = Long.MAX_VALUE;
-    reader.keyedGrouper = null;
-    return reader.readGroups(
-        reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);
+    return reader;
   }
 }

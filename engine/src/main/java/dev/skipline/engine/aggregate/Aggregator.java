@@ -262,6 +262,22 @@ public final class Aggregator implements AutoCloseable {
     return buildBatches(true, List.of(), maxBatchRows);
   }
 
+  /**
+   * Like {@link #buildPartialBatches}, with the result of each DISTINCT call in place of its set.
+   */
+  public Batch buildCountedPartial() {
+    int count = getGroupCount();
+    List<Vector> columns = new ArrayList<>(groups.getKeys(0, count).columns());
+    for (int call = 0; call < calls.size(); call++) {
+      Accumulator accumulator = states.get(statesByCall.getInt(call)).accumulator;
+      columns.addAll(
+          calls.get(call).distinct()
+              ? List.of(accumulator.buildResults(calls.get(call), 0, count))
+              : accumulator.buildStates(0, count));
+    }
+    return new Batch(count, columns);
+  }
+
   /** Returns the keys and results of all groups; exactly one row if there are no keys. */
   public List<Batch> buildFinalBatches() {
     return buildBatches(false, prepareResults(), Vectors.MAX_OUTPUT_ROWS);

@@ -140,7 +140,7 @@ public final class KeyedAggregation implements AutoCloseable {
     }
   }
 
-  /** Returns one thread's share of the final groups that pass the HAVING clause. */
+  /** Returns one thread's share of the result. */
   public BatchCursor openCursor() {
     return new RangeCursor();
   }
@@ -169,14 +169,28 @@ public final class KeyedAggregation implements AutoCloseable {
     private final Deque<Batch> batches = new ArrayDeque<>();
     private boolean isClosed;
 
+    /**
+     * The partials of the ranges so far if the scan counts its key; null once they are returned.
+     */
+    private @Nullable Aggregator counts =
+        KeyedScan.countsKey(keyed.groups(), keyed.key())
+            ? new Aggregator(KeyedScan.replaceSets(keyed.groups()), context.getMemory())
+            : null;
+
     @Override
     public @Nullable Batch readBatch() {
       while (batches.isEmpty()) {
         int range = nextRange.getAndIncrement();
-        if (range >= ranges.getCount()) {
+        if (range < ranges.getCount()) {
+          batches.addAll(callBound(() -> aggregateRange(range)));
+        } else if (counts == null) {
           return null;
+        } else {
+          try (Aggregator finished = counts) {
+            counts = null;
+            batches.addAll(callBound(finished::buildPartialBatches));
+          }
         }
-        batches.addAll(callBound(() -> aggregateRange(range)));
       }
       return batches.removeFirst();
     }
@@ -203,7 +217,13 @@ public final class KeyedAggregation implements AutoCloseable {
       for (Batch rows : inputByRange.set(range, List.of())) {
         aggregator.addInput(id -> rows.getColumn(findInputIndex(id)), rows.rowCount());
       }
-      return groupFilter.selectGroups(aggregator.buildFinalBatches());
+      if (counts == null) {
+        return groupFilter.selectGroups(aggregator.buildFinalBatches());
+      }
+      if (aggregator.getGroupCount() > 0) {
+        counts.mergePartial(aggregator.buildCountedPartial());
+      }
+      return List.of();
     }
 
     private void addChunk(
@@ -227,6 +247,9 @@ public final class KeyedAggregation implements AutoCloseable {
         isClosed = true;
         statistics.accumulateAndGet(reader.getStatistics(), ScanStatistics::plus);
         aggregator.close();
+        if (counts != null) {
+          counts.close();
+        }
         reader.close();
       }
     }

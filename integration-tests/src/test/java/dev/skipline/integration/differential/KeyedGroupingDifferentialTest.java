@@ -17,6 +17,10 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
       List.of(
           "SELECT plan, count(*), avg(total), max(call_count) FROM (SELECT plan, account, sum(seconds) AS total, count(*) AS call_count FROM calls WHERE $w GROUP BY 1, 2) AS accounts GROUP BY 1",
           "SELECT count(*), count(account), sum(kinds) FROM (SELECT account, count(DISTINCT plan) AS kinds FROM calls WHERE $w AND seconds > 2 GROUP BY 1 HAVING max(seconds) > 20) AS accounts",
+          "SELECT count(DISTINCT account), count(account), count(*) FROM calls WHERE $w AND plan <> 'p1'",
+          "SELECT count(DISTINCT account), avg(seconds) FROM calls WHERE $w AND seconds % 2 > 1",
+          "SELECT plan, seconds, count(DISTINCT account), count(DISTINCT account) FILTER (WHERE site > 3), max(site) FROM calls WHERE $w GROUP BY 1, 2 HAVING count(DISTINCT account) > 1500 ORDER BY 3 DESC, 1, 2 LIMIT 30",
+          "SELECT max(accounts), count(*) FROM (SELECT date_trunc('minute', at), plan, count(DISTINCT account) AS accounts FROM calls WHERE $w GROUP BY 1, 2) AS minutes",
           "SELECT account, sum(seconds) FROM calls WHERE $w GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 20",
           "SELECT account, at::date, count(*) FROM calls WHERE $w GROUP BY 1, 2 HAVING count(*) > 9",
           "SELECT * FROM (SELECT account, rank() OVER (PARTITION BY plan ORDER BY total DESC, account) AS position FROM (SELECT plan, account, sum(seconds) AS total FROM calls WHERE $w GROUP BY 1, 2) AS accounts) AS ranked WHERE position < 3",

@@ -7,6 +7,7 @@ import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Representation;
+import dev.skipline.engine.plan.KeyedScan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.planner.fragment.FragmentConstants;
@@ -37,11 +38,11 @@ public record KeyedPlan(
 
   /**
    * An index is pruned by little but its days. It may have this many times the rows to read, or the
-   * second number if a filter may leave few rows to group.
+   * second number if a row is cheap: a filter may remove it, or it only enters a set.
    */
   private static final int MAX_ROW_RATIO = 12;
 
-  private static final int MAX_FILTERED_ROW_RATIO = 3;
+  private static final int MAX_CHEAP_ROW_RATIO = 3;
 
   /** The most rows of {@link #otherReads}: as a share of all, and per bucket, which holds them. */
   private static final double MAX_OTHER_SHARE = 1.0 / 3;
@@ -52,11 +53,10 @@ public record KeyedPlan(
     return indexReads.getFirst().part().getBucketCount();
   }
 
-  /** Returns the keys of {@code groups} whose index could serve it. */
+  /** Returns the columns whose index could serve {@code groups}. */
   public static List<ColumnReference> listKeys(TableSchema schema, ScanOutput.Groups groups) {
-    return groups.keys().stream()
-        .filter(ColumnReference.class::isInstance)
-        .map(ColumnReference.class::cast)
+    return KeyedScan.listInputColumns(groups).stream()
+        .filter(column -> groups.keys().contains(column) || KeyedScan.countsKey(groups, column))
         .filter(key ->
             key.type().getRepresentation() == Representation.LONG
                 && !Objects.equals(key.column(), schema.timeColumnId())
@@ -137,12 +137,15 @@ public record KeyedPlan(
     if (plannedRowCount < MIN_ROW_COUNT) {
       return false;
     }
-    boolean hasFilter =
-        !WindowedPredicate.of(query.table(), query.predicate()).remainder().equals(Expression.TRUE);
+    boolean hasCheapRows =
+        KeyedScan.countsKey((ScanOutput.Groups) query.output(), key)
+            || !WindowedPredicate.of(query.table(), query.predicate())
+                .remainder()
+                .equals(Expression.TRUE);
     long otherRowCount = pruner.estimateRows(otherReads);
     return otherRowCount <= MAX_OTHER_SHARE * plannedRowCount
         && otherRowCount <= MAX_OTHER_BUCKET_ROWS * getBucketCount()
         && pruner.estimateRows(indexReads)
-            <= (hasFilter ? MAX_FILTERED_ROW_RATIO : MAX_ROW_RATIO) * plannedRowCount;
+            <= (hasCheapRows ? MAX_CHEAP_ROW_RATIO : MAX_ROW_RATIO) * plannedRowCount;
   }
 }

@@ -1,6 +1,7 @@
 package dev.skipline.worker.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.memory.MemoryBudget;
@@ -68,7 +69,12 @@ class ExchangeTasksTest {
         ExchangeProtocol.RUN_FRAGMENT,
         (request, task) ->
             RpcServer.runBlocking(() -> {
-              var body = ExchangeTasks.callBound(task, () -> tasks.runFragment(request, task));
+              var body =
+                  ExchangeTasks.callBound(
+                      task,
+                      () ->
+                          tasks.runFragment(
+                              request, task, (_, _) -> fail("the task has no keyed scan")));
               return new Reply(
                   ReadProtocol.NodeLoad.UNKNOWN, ReadProtocol.Usage.of(task.getAccount()), body);
             }));
