@@ -492,7 +492,7 @@ class LearningTest {
         List.of(
             "SELECT plan, count(*), max(total) FROM (SELECT plan, account, sum(amount) AS total FROM events WHERE amount <> %d GROUP BY 1, 2) AS accounts GROUP BY 1",
             "SELECT account, count(*) FROM events WHERE amount <> %d GROUP BY 1 HAVING count(*) > 11",
-            "SELECT plan, count(DISTINCT account) FROM events WHERE amount <> %d GROUP BY 1");
+            "SELECT plan, count(DISTINCT account), max(amount + %d) FROM events GROUP BY 1");
     Callable<Boolean> usesIndex =
         () -> {
           boolean isUsed = true;

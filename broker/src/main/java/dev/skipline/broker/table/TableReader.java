@@ -93,7 +93,8 @@ public final class TableReader {
   public List<String> explainQuery() {
     AccessPlan plan = planner.planAccess(planner.selectMatchingReads());
     KeyedPlan keyed = keyedGrouper == null ? null : planner.planKeyedGrouping(plan);
-    return keyed == null
+    // A top-N plan comes first, and the keyed plan only if that does not prove its result.
+    return keyed == null || query.groupSelection().limit() != ScanOutput.NO_LIMIT
         ? planner.describePlan(plan)
         : List.of(AccessPlanner.describeScan("Keyed", keyed.index().name(), keyed.indexReads()));
   }
@@ -159,10 +160,6 @@ public final class TableReader {
     if (query.output() instanceof ScanOutput.Rows rows) {
       return RowCursor.open(scanner, IndexReader.selectReads(scanner, plan, rows), rows);
     }
-    BatchCursor keyedGroups = readKeyedGroups(plan);
-    if (keyedGroups != null) {
-      return keyedGroups;
-    }
     List<Batch> batches = readGroups(plan, context.isPruningEnabled());
     return keptPartials != null ? keptPartials : new ChargedCursor(batches, context.getMemory());
   }
@@ -204,7 +201,7 @@ public final class TableReader {
       return Optional.empty();
     }
     var statistics = new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context);
-    return new PeriodResults(scanner, cache, query, this::collectPeriodGroups)
+    return new PeriodResults(scanner, cache, query, other -> collectGroups(other, false))
         .readGroups(columnId -> statistics.describeColumn(query.table(), columnId).distinctCount());
   }
 
@@ -218,6 +215,10 @@ public final class TableReader {
         prunesGroups ? readTopGroups(groupQuery, rollups, reads) : Optional.empty();
     if (topGroups.isPresent()) {
       return topGroups.get();
+    }
+    keptPartials = readKeyedGroups(plan);
+    if (keptPartials != null) {
+      return List.of();
     }
     try (GroupCollector collector = new GroupCollector(scanner, cache, groups, false)) {
       for (RollupPlan.Step step : rollups.steps()) {
@@ -273,25 +274,13 @@ public final class TableReader {
 
   /** Returns the final batches of an auxiliary query, whatever their size. */
   private List<Batch> collectGroups(TableQuery other, boolean prunesGroups) {
-    TableReader reader = createAuxiliaryReader(other);
-    return reader.readGroups(
-        reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);
-  }
-
-  private List<Batch> collectPeriodGroups(TableQuery other) {
-    TableReader reader = createAuxiliaryReader(other);
-    AccessPlan plan = reader.planner.planAccess(reader.planner.selectMatchingReads());
-    try (BatchCursor keyed = reader.readKeyedGroups(plan)) {
-      return keyed == null
-          ? reader.readGroups(plan, false)
-          : Stream.generate(keyed::readBatch).takeWhile(Objects::nonNull).toList();
-    }
-  }
-
-  private TableReader createAuxiliaryReader(TableQuery other) {
     TableReader reader =
         new TableReader(other, scanner.storage(), cache, history, context, scanner.observer());
     reader.maxCollectedBytes = Long.MAX_VALUE;
-    return reader;
+    List<Batch> batches =
+        reader.readGroups(reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);
+    try (BatchCursor keyed = reader.keptPartials) {
+      return keyed == null ? batches : Stream.generate(keyed::readBatch).takeWhile(Objects::nonNull).toList();
+    }
   }
 }

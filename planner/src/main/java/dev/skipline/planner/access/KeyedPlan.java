@@ -44,6 +44,9 @@ public record KeyedPlan(
 
   private static final int MAX_CHEAP_ROW_RATIO = 3;
 
+  /** With fewer nodes, the sets of filtered rows cost less to merge than the index does to scan. */
+  private static final int MIN_FILTERED_COUNT_BUCKETS = 64;
+
   /** The most rows of {@link #otherReads}: as a share of all, and per bucket, which holds them. */
   private static final double MAX_OTHER_SHARE = 1.0 / 3;
 
@@ -137,15 +140,16 @@ public record KeyedPlan(
     if (plannedRowCount < MIN_ROW_COUNT) {
       return false;
     }
-    boolean hasCheapRows =
-        KeyedScan.countsKey((ScanOutput.Groups) query.output(), key)
-            || !WindowedPredicate.of(query.table(), query.predicate())
-                .remainder()
-                .equals(Expression.TRUE);
+    boolean hasFilter =
+        !WindowedPredicate.of(query.table(), query.predicate()).remainder().equals(Expression.TRUE);
+    boolean countsKey = KeyedScan.countsKey((ScanOutput.Groups) query.output(), key);
+    if (countsKey && hasFilter && getBucketCount() < MIN_FILTERED_COUNT_BUCKETS) {
+      return false;
+    }
     long otherRowCount = pruner.estimateRows(otherReads);
     return otherRowCount <= MAX_OTHER_SHARE * plannedRowCount
         && otherRowCount <= MAX_OTHER_BUCKET_ROWS * getBucketCount()
         && pruner.estimateRows(indexReads)
-            <= (hasCheapRows ? MAX_CHEAP_ROW_RATIO : MAX_ROW_RATIO) * plannedRowCount;
+            <= (hasFilter || countsKey ? MAX_CHEAP_ROW_RATIO : MAX_ROW_RATIO) * plannedRowCount;
   }
 }
