@@ -169,6 +169,12 @@ public final class KeyedAggregation implements AutoCloseable {
     private final Deque<Batch> batches = new ArrayDeque<>();
     private boolean isClosed;
 
+    /** Null unless the key of the index is a group key, and the aggregates allow it. */
+    private final @Nullable RunAggregator runs =
+        keyed.groups().keys().contains(keyed.key()) && RunAggregator.supportsInputs(aggregator)
+            ? new RunAggregator(aggregator, reader)
+            : null;
+
     /**
      * The partials of the ranges so far if the scan counts its key; null once they are returned.
      */
@@ -197,7 +203,11 @@ public final class KeyedAggregation implements AutoCloseable {
 
     private List<Batch> aggregateRange(int range) {
       aggregator.clearGroups();
-      ChunkAggregator chunkAggregator = new ChunkAggregator(aggregator, reader);
+      ChunkAggregator chunkAggregator =
+          runs == null ? new ChunkAggregator(aggregator, reader) : null;
+      if (runs != null) {
+        runs.clearDictionaries();
+      }
       ChunkFilter keyFilter =
           new ChunkFilter(new Filter.InDomain(keyed.key(), ranges.getKeys(range)), reader);
       for (KeyRanges.Chunk chunk : ranges.listChunks(range)) {
@@ -213,7 +223,9 @@ public final class KeyedAggregation implements AutoCloseable {
                       return true;
                     }));
       }
-      chunkAggregator.flushStates();
+      if (chunkAggregator != null) {
+        chunkAggregator.flushStates();
+      }
       for (Batch rows : inputByRange.set(range, List.of())) {
         aggregator.addInput(id -> rows.getColumn(findInputIndex(id)), rows.rowCount());
       }
@@ -227,7 +239,7 @@ public final class KeyedAggregation implements AutoCloseable {
     }
 
     private void addChunk(
-        ChunkFilter keyFilter, Filter rowFilter, ChunkAggregator chunkAggregator) {
+        ChunkFilter keyFilter, Filter rowFilter, @Nullable ChunkAggregator chunkAggregator) {
       Cancellation.checkCurrent();
       ChunkFilter filter =
           filters.computeIfAbsent(rowFilter, _ -> new ChunkFilter(rowFilter, reader));
@@ -236,8 +248,14 @@ public final class KeyedAggregation implements AutoCloseable {
           filter.prunePages(keyFilter.prunePages(ColumnChunk.getAllPages(rowCount))), rowCount);
       keyFilter.retainMatches(selection);
       filter.retainMatches(selection);
-      if (!selection.isEmpty()) {
-        chunkAggregator.addRows(selection);
+      if (selection.isEmpty()) {
+        return;
+      }
+      reader.setSelectedPages(selection.getPages());
+      if (runs == null) {
+        requireNonNull(chunkAggregator).addRows(selection);
+      } else {
+        runs.addRows(selection);
       }
     }
 
