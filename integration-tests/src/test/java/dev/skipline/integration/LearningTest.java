@@ -501,12 +501,12 @@ class LearningTest {
           }
           return isUsed;
         };
-    waitUntil("the groupings read an index", usesIndex::call);
+    waitUntil("the groupings read an index", usesIndex);
     verifyQueries(templates);
     executeSql(
         connection,
         "BEGIN; INSERT INTO events SELECT ts, site, kind, plan, nullif(account, 1001), amount FROM events WHERE account < 4000");
-    waitUntil("the index covers the committed rows", usesIndex::call);
+    waitUntil("the index covers the committed rows", usesIndex);
     verifyQueries(templates);
     executeSql(connection, "ROLLBACK");
     deleteLearnedFiles();

@@ -2,7 +2,7 @@ package dev.skipline.broker.read;
 
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.vector.BatchCursor;
-import dev.skipline.engine.plan.KeyedScan;
+import dev.skipline.engine.aggregate.KeyedScan;
 import dev.skipline.planner.access.KeyedPlan;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;

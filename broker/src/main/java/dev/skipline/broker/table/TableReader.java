@@ -278,9 +278,12 @@ public final class TableReader {
         new TableReader(other, scanner.storage(), cache, history, context, scanner.observer());
     reader.maxCollectedBytes = Long.MAX_VALUE;
     List<Batch> batches =
-        reader.readGroups(reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);
+        reader.readGroups(
+            reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);
     try (BatchCursor keyed = reader.keptPartials) {
-      return keyed == null ? batches : Stream.generate(keyed::readBatch).takeWhile(Objects::nonNull).toList();
+      return keyed == null
+          ? batches
+          : Stream.generate(keyed::readBatch).takeWhile(Objects::nonNull).toList();
     }
   }
 }

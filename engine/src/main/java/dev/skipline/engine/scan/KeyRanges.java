@@ -1,9 +1,9 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.aggregate.KeyedScan;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.plan.KeyedScan;
 import dev.skipline.engine.plan.SegmentScan;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.aggregate.KeyedScan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -13,7 +14,6 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.GroupFilter;
-import dev.skipline.engine.plan.KeyedScan;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.engine.vector.Vectors;

@@ -102,7 +102,7 @@ final class RunAggregator {
   private void addBlock(RowBlock block) {
     int runCount = assignRuns(block);
     for (int run = 0; run < runCount; run++) {
-      runLengths[run] = starts[run + 1] - starts[run];
+      runLengths[run] = (long) starts[run + 1] - starts[run];
     }
     Vector lengths = new LongVector(runCount, runLengths, null);
     boolean hasRowGroups = false;

@@ -1,11 +1,11 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.aggregate.KeyedScan;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.task.ResourceAccount;
-import dev.skipline.engine.plan.KeyedScan;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;

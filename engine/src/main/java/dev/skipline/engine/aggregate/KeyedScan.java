@@ -1,11 +1,12 @@
-package dev.skipline.engine.plan;
+package dev.skipline.engine.aggregate;
 
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
-import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SegmentScan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
