@@ -87,7 +87,7 @@ public final class RemoteResults implements AutoCloseable {
     Set<UUID> lostIds = new HashSet<>();
     for (int index = 0; index < asked.size(); index++) {
       CompletableFuture<Boolean> reply = replies.get(index);
-      while (!reply.isDone() && !asked.get(index).isLost(router)) {
+      while (!reply.isDone() && !asked.get(index).isLost()) {
         context.awaitResult(
             reply.copy().completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS));
       }
@@ -130,7 +130,7 @@ public final class RemoteResults implements AutoCloseable {
     for (RemoteResult result : discarded) {
       results.remove(result.held().resultId());
       router.discardResult(result.node().getAddress(), result.held().resultId());
-      tasks.addAll(result.tasks());
+      result.tasks().stream().filter(task -> task.chunks().length > 0).forEach(tasks::add);
     }
     tasks.sort(Comparator.comparingInt(ScanTask::resultGroup));
     return tasks;

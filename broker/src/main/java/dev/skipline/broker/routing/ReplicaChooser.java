@@ -2,10 +2,10 @@ package dev.skipline.broker.routing;
 
 import com.google.common.collect.Multiset;
 import dev.skipline.storage.part.StoredFile;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
@@ -26,12 +26,11 @@ public final class ReplicaChooser {
   private static final double LARGE_NEW_NODE_FACTOR = 1.2;
 
   /**
-   * While a replica's disk is this busy, the data does not fit in memory, and a read away from home
-   * costs a miss now and evicts other data. The home replica is then preferred by this factor more.
+   * While data does not fit in memory, a read away from home costs a miss now and evicts other
+   * data. The home replica is then preferred by this factor more.
    */
-  private static final double COLD_DISK_UTILIZATION = 0.05;
-
   private static final double COLD_AWAY_FROM_HOME_FACTOR = 50;
+
   private static final double AVOIDED_NODE_FACTOR = 1e4;
 
   /** Keeps a cost finite. */
@@ -77,7 +76,7 @@ public final class ReplicaChooser {
 
   private final Router router;
   private final Multiset<Integer> avoidedNodeIds;
-  private final Map<Integer, Candidate> candidates = new HashMap<>();
+  private final Int2ObjectMap<Candidate> candidates = new Int2ObjectOpenHashMap<>();
   private final long nowNanos = System.nanoTime();
 
   /**
@@ -198,11 +197,20 @@ public final class ReplicaChooser {
       Candidate candidate = findCandidate(nodeId);
       utilization = Math.max(utilization, candidate == null ? 0 : candidate.diskUtilization);
     }
-    return 1 + (COLD_AWAY_FROM_HOME_FACTOR - 1) * Math.min(1, utilization / COLD_DISK_UTILIZATION);
+    return 1
+        + (COLD_AWAY_FROM_HOME_FACTOR - 1)
+            * Math.min(1, utilization / RoutingPolicy.COLD_DISK_UTILIZATION);
   }
 
-  private @Nullable Candidate findCandidate(Integer nodeId) {
-    return candidates.computeIfAbsent(nodeId, this::createCandidate);
+  private @Nullable Candidate findCandidate(int nodeId) {
+    Candidate candidate = candidates.get(nodeId);
+    if (candidate == null) {
+      candidate = createCandidate(nodeId);
+      if (candidate != null) {
+        candidates.put(nodeId, candidate);
+      }
+    }
+    return candidate;
   }
 
   private @Nullable Candidate createCandidate(int nodeId) {
