@@ -1,5 +1,6 @@
 package dev.skipline.engine.partition;
 
+import java.util.Arrays;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
@@ -29,8 +30,9 @@ public final class CellColumn {
   final boolean @Nullable [] nulls;
   final long[] numbers;
   final long base;
-  final int width;
-  final int format;
+  final long range;
+ final int width;
+ final int format;
 
   private CellColumn(Vector column, byte[] dictionary, int textFormat) {
     this.dictionary = dictionary;
@@ -39,9 +41,19 @@ public final class CellColumn {
     numbers = toNumbers(column);
     LongBounds bounds = LongBounds.of(numbers, column.size());
     base = bounds.min();
-    long range = bounds.max() - base;
+    range = bounds.max() - base;
     width = Long.BYTES - Long.numberOfLeadingZeros(range) / Byte.SIZE;
     format = textFormat | (nulls == null ? 0 : PackedRows.HAS_NULLS);
+  }
+
+  /** Whether both columns are the same plain numbers, as {@code count(*)} and a sum's count often are. */
+  boolean equalsNumbers(CellColumn other, int rowCount) {
+    return (format | other.format) == 0
+        && text == null
+        && other.text == null
+        && base == other.base
+        && range == other.range
+        && Arrays.equals(numbers, 0, rowCount, other.numbers, 0, rowCount);
   }
 
   public static CellColumn of(Vector column) {

@@ -28,7 +28,7 @@ import java.util.List;
  *
  * Protocol 5 adds two forms of TEXT. With PACKED_TEXT, the values are those of {@code NumericText},
  * and no strings precede them. With DICTIONARY, they are indexes of the preceding strings, after
- * which come the length of each and then their number, in 2 bytes each.
+ * which come the length of each and then their number, in 2 bytes each. It also adds two forms of the numbers. With BIT_PACKED, they are a {@link BitPacking} whose bit count is the width. With COPY, they equal those of the column that is width columns later.
  *
  * <p>An OBJECT column is packed as the TEXT that {@link ObjectCodec} makes of it.
  */
@@ -39,12 +39,14 @@ public record PackedRows(Batch batch, int index) {
   /** Follows the numbers, so that each can be accessed as a whole long. */
   static final int TRAILER_BYTES = 10;
 
-  /** The feature level from which all nodes read PACKED_TEXT and DICTIONARY. */
+  /** The feature level from which all nodes read PACKED_TEXT, DICTIONARY, BIT_PACKED and COPY. */
   public static final int COMPACT_TEXT_FEATURE_LEVEL = 5;
 
   static final int HAS_NULLS = 1;
   static final int PACKED_TEXT = 2;
   static final int DICTIONARY = 4;
+ static final int BIT_PACKED = 8;
+ static final int COPY = 16;
 
   public static boolean isPacked(Batch batch, List<DataType> originalTypes) {
     return batch.columns().size() != originalTypes.size();

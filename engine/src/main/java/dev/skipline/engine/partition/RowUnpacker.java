@@ -78,9 +78,10 @@ public final class RowUnpacker {
       rowCount += cells[index].rowCount;
     }
     Vector[] columns = new Vector[types.size()];
+    long[][] numbersByColumn = new long[columns.length][];
     for (int column = columns.length - 1; column >= 0; column--) {
-      LongVector numbers =
-          unpackNumbers(cells, ScratchArrays.takeUninitializedLongs(rowCount), rowCount);
+      numbersByColumn[column] = ScratchArrays.takeUninitializedLongs(rowCount);
+      LongVector numbers = unpackNumbers(cells, numbersByColumn, column, rowCount);
       columns[column] =
           switch (types.get(column).getRepresentation()) {
             case LONG -> numbers;
@@ -97,23 +98,25 @@ public final class RowUnpacker {
     return new Batch(rowCount, Arrays.asList(columns));
   }
 
-  private static LongVector unpackNumbers(Cell[] cells, long[] numbers, int rowCount) {
+  private static LongVector unpackNumbers(Cell[] cells, long[][] numbersByColumn, int column, int rowCount) {
+ long[] numbers = numbersByColumn[column];
     boolean[] nulls = null;
     int firstRow = 0;
     for (Cell cell : cells) {
       int trailer = cell.end - PackedRows.TRAILER_BYTES;
       int width = cell.bytes[trailer + Long.BYTES];
-      cell.end = trailer - cell.rowCount * width;
-      CellKernels.readNumbers(
-          cell.bytes,
-          cell.end,
-          width,
-          LittleEndian.getLong(cell.bytes, trailer),
-          numbers,
-          firstRow,
-          cell.rowCount);
+      long base = LittleEndian.getLong(cell.bytes, trailer);
       cell.format = cell.bytes[trailer + Long.BYTES + 1];
-      if ((cell.format & PackedRows.HAS_NULLS) != 0) {
+      if ((cell.format & PackedRows.COPY) != 0) {
+        cell.end = trailer;
+        System.arraycopy(numbersByColumn[column + width], firstRow, numbers, firstRow, cell.rowCount);
+      } else if ((cell.format & PackedRows.BIT_PACKED) != 0) {
+        cell.end = BitPacking.readNumbers(cell.bytes, trailer, width, base, numbers, firstRow, cell.rowCount);
+      } else {
+        cell.end = trailer - cell.rowCount * width;
+        CellKernels.readNumbers(cell.bytes, cell.end, width, base, numbers, firstRow, cell.rowCount);
+      }
+if ((cell.format & PackedRows.HAS_NULLS) != 0) {
         nulls = nulls == null ? new boolean[rowCount] : nulls;
         cell.end -= cell.rowCount;
         for (int i = 0; i < cell.rowCount; i++) {

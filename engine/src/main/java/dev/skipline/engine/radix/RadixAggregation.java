@@ -64,7 +64,7 @@ public final class RadixAggregation implements AutoCloseable {
   /**
    * Creates an aggregation of {@code output}, a {@code Groups} or {@code MergedGroups} with keys.
    *
-   * @param compactsText whether cells may hold text in the forms of protocol 5
+   * @param compactsText whether cells may hold text and numbers in the forms of protocol 5
    */
   public RadixAggregation(ScanOutput output, boolean compactsText, MemoryBudget budget) {
     this.compactsText = compactsText;
@@ -177,7 +177,7 @@ public final class RadixAggregation implements AutoCloseable {
 
   PackedRows packCell(int partition, Batch partial, boolean usesCompactText) {
     return RowPacker.packCell(
-        partition, partial.rowCount(), keyWords.toCellColumns(partial, usesCompactText));
+        partition, partial.rowCount(), keyWords.toCellColumns(partial, usesCompactText), usesCompactText);
   }
 
   private void drainCells(List<PackedRows> cells) {
