@@ -69,3 +69,23 @@ every copy of every learned segment. Two rounds of that and `kill_leader` checke
 102 of them read a learned projection, and 7 a learned set. None was counted on a bin, although two such rollups were chosen.
 A second run, of `lose_learned_files`, `corrupt_storage` and `kill_two_storage_nodes` twice each, checked 9,843 queries with no
 failure or violation: 268 on learned projections, 14 on bins and 8 on sets.
+
+## Wide rollups
+
+A learned rollup is now derived from the finer rollup with the fewest rows, stored or built by the same plan, and from base parts only for the loads that the finer one lacks.
+A stored row counts as three base rows. Up to eight rollups with the same sources share a request. The gain of neither was measured alone.
+
+| Rollup of a day of 48M rows; single runs on 4 busy cores | Base rows per row | Build, ns a base row |
+|---|---|---|
+| 4 keys, 6 aggregates | | 18 to 20 |
+| A histogram; a set | | 17; 67 |
+| By tower | | 60 to 70 |
+| 13 keys, 27 aggregates | 260 | 108, then 100 |
+| 15 keys, 27 aggregates | 15 | 508, then 459 |
+| By subscriber | 3.3 | 426 |
+
+The second figures follow from merging runs column by column, and from extremes without branches, which gained less than expected. **The target of 1 µs per stored row is missed**: the widest takes 7.
+37% of it is cache misses in the accumulators, one array per state; 22% writes the runs, and 20% merges and encodes them. States stored by row would turn 27 misses into about 4.
+
+A read takes 4 to 11 ns per stored row, or 1 to 3 with a filter, against 0.4 to 3 per base row. A rollup thus needs well over ten base rows per row to pay.
+Consecutive days of a small rollup share their nodes, so that a month contacts few. That was not measured.

@@ -32,6 +32,25 @@ Nine queries in the forms of the tuning templates ran against declared rollups. 
 sets matched already. A key in epoch seconds, as Grafana writes it, and `substr(x, 1, n)` gave nothing coarser; they now do. A declared key `x / 10` still
 does not answer `x < 60`: its bins are not even around 0.
 
+## Constants of time, and NUMERIC states
+
+A key such as `CASE WHEN t >= '2026-10-12 09:41' THEN 'this' ELSE 'last' END` matched no rollup, and each new constant was a new template. It is constant
+in all buckets but one. `TimeSteps` finds the steps of a monotonic function of time by bisection; whole buckets within a step come from the rollup, and the others from finer
+rollups or the base layout. Steps under four hours are refused, since the base layout cannot skip so little.
+
+A NUMERIC state is stored as text, which keeps its scale and needs no new encoding. A fixed-width integer would need a bound on the scale of a quotient.
+
+| CPU ms for 14 days of 40M rows, learned, uncached, single runs on 4 busy cores | Before | After |
+|---|---|---|
+| A period as the key | 28 to 36 | 2.1 |
+| Sums of `CASE`s by period | 118 to 126 | 19.7 |
+| Two windows joined by `OR` | 4.7 | 1.1 |
+| `date_bin` with an unaligned origin | 21 to 42 | 6.8 |
+| `sum(x / 60.0)` | 202 to 323 | 2.8 |
+| Ratios of NUMERIC sums | 838 to 893 | 5.3 |
+
+Local time in a joined zone matches a declared rollup, but at this density none was worth learning. `floor(extract(epoch FROM constant - t) / 86400)` still matches nothing.
+
 ## Wrong guesses
 
 The seeded spellings found three missed matches and no wrong answer. The domain of `NOT (p = false)` is every number but 0, and had to be cut to the

@@ -1,0 +1,44 @@
+# Groupings by a high-cardinality key
+
+## Problem
+
+On 300 nodes with 6 billion rows and 40M subscribers, most CPU time went to queries that timed out, nearly all of them per subscriber. An aggregate of
+per-subscriber aggregates over one day took 11 CPU s to scan and 19 to merge, about 125 ns a row, and exchanged 2 GB. A daily `count(DISTINCT subscriber_id)`
+took 34 ns a row. A subscriber has a few rows a day, spread over all nodes, so a node's partial aggregation removes almost nothing.
+
+Local figures are single runs on one storage node with 4 cores, on a machine with a load average of 19 to 46. **One node has no exchange to save**, so they show only the kernels.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A daily rollup by the key | One row per 3.3, built at 426 ns a base row and read at 69 ns a stored row. The aggregate of aggregates took 972 ms instead of 1,486, and a top N 984 instead of 339. It still needs the exchange. |
+| A daily set of the keys | 67 ns a row to build, and only 1.5 to 3.6 times faster than the scan. On 300 nodes it did not stop the timeouts. |
+| **A covering index, read by bucket** | Chosen. A bucket has the same keys and nodes on all days. The same files serve lookups, and any filter or aggregate on their columns. |
+| **Cached final groups of each day** | Chosen for time series of distinct counts and percentiles (`PeriodResults`). It needs no stored data, and cannot serve a count over several days. |
+
+A task cuts its bucket into key ranges by the segments' chunk bounds, so the groups of a range stay in the cache. `RunAggregator` numbers the runs of equal keys
+where the key is the only group key. Rows that the index lacks are shuffled by the index's hash, so one late load does not disable the plan.
+
+| CPU ms on 40M rows | Base layout | Ranges with a hash table | With `RunAggregator` |
+|---|---|---|---|
+| Aggregate of aggregates, 7 days | 189 | 192 to 201 | 114 to 126 |
+| The same, 1 day | 40 | 50 | 37 |
+| Top N by a sum | 57 | 140 | |
+| Distinct counts with filters | 19 to 49 | 45 to 147 | |
+
+## Wrong guesses
+
+- A small hash table was expected to win by itself. It did not: the local table has few enough subscribers to fit the cache, and an index is not pruned by the time of day or the clustering columns.
+- The plan first preceded the top-N plans, and was 2.5 times slower than they are. It now follows them.
+- Filtered distinct counts lose on few nodes, so they use the index only from 64 buckets. That limit is a guess.
+
+`KeyedCosts` assumes 12 ns a row and a saving of 30. The saving is a quarter of the cost on 300 nodes, and was not measured there.
+
+## What remains
+
+Text keys, joins on the key, and a rollup that is bucketed like an index. A task has no second attempt on another replica's files: the statement falls back to the exchange.
+
+## Cached periods
+
+A series is computed in slices of at least 8 periods and 2^28 rows, each cached when it ends. A query that times out thus leaves less work to the next.
