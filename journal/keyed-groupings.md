@@ -29,7 +29,7 @@ where the key is the only group key. Rows that the index lacks are shuffled by t
 
 ## Wrong guesses
 
-- A small hash table was expected to win by itself. It did not: the local table has few enough subscribers to fit the cache, and an index is not pruned by the time of day or the clustering columns.
+- A small hash table was expected to win by itself. It did not, probably because the local table has few enough subscribers to fit the cache, and an index is not pruned by the time of day or the clustering columns.
 - The plan first preceded the top-N plans, and was 2.5 times slower than they are. It now follows them.
 - Filtered distinct counts lose on few nodes, so they use the index only from 64 buckets. That limit is a guess.
 

@@ -35,7 +35,7 @@ does not answer `x < 60`: its bins are not even around 0.
 ## Constants of time, and NUMERIC states
 
 A key such as `CASE WHEN t >= '2026-10-12 09:41' THEN 'this' ELSE 'last' END` matched no rollup, and each new constant was a new template. It is constant
-in all buckets but one. `TimeSteps` finds the steps of a monotonic function of time by bisection; whole buckets within a step come from the rollup, and the others from finer
+in all buckets but one. `TimeSteps` finds the steps of a monotonic function of time; whole buckets within a step come from the rollup, and the others from finer
 rollups or the base layout. Steps under four hours are refused, since the base layout cannot skip so little.
 
 A NUMERIC state is stored as text, which keeps its scale and needs no new encoding. A fixed-width integer would need a bound on the scale of a quotient.
