@@ -10,6 +10,7 @@ import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.database.StageProfile;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -65,7 +66,10 @@ final class QueryHistory {
         storage_cpu_ms float8, queued_ms float8, exchange_tasks bigint, exchange_bytes bigint,
         query_id bigint, client_addr text, workload_group text, catalog_read_ms float8,
         planning_ms float8, broker_queue_ms float8, storage_queue_ms float8, slowest_node text,
-        slowest_node_ms float8, stages text, broker text, broker_cpu_ms float8, steals bigint
+        slowest_node_ms float8, stages text, broker text, broker_cpu_ms float8, steals bigint,
+        elapsed_client_ms float8, elapsed_admission_ms float8, elapsed_catalog_ms float8,
+        elapsed_shared_result_ms float8, elapsed_node_queue_ms float8, elapsed_node_disk_ms float8,
+        elapsed_node_run_ms float8, elapsed_network_ms float8, elapsed_broker_ms float8
         """,
         caller ->
             Stream.concat(
@@ -76,6 +80,12 @@ final class QueryHistory {
   }
 
   private static List<@Nullable Object> describeRecord(QueryRecord record) {
+    List<@Nullable Object> row = new ArrayList<>(listLeadingColumns(record));
+    row.addAll(record.statistics().getElapsedTime().listFigures().values());
+    return row;
+  }
+
+  private static List<@Nullable Object> listLeadingColumns(QueryRecord record) {
     QueryStatistics statistics = record.statistics();
     StageProfile.Request slowest = statistics.findSlowestRequest().orElse(null);
     String state =

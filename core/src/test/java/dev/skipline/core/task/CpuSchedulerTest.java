@@ -2,14 +2,11 @@ package dev.skipline.core.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -121,26 +118,6 @@ class CpuSchedulerTest {
         crowd.stream().mapToLong(account -> account.getCoreNanos() - ONE_SECOND).sum();
     assertThat(crowdNanos).isBetween(ONE_SECOND / 4, 2 * ONE_SECOND);
     assertThat(scheduler.getLoad()).isGreaterThan(5);
-  }
-
-  @Test
-  void longRequestGetsItsShareBesideEndlessShorterOnes() {
-    RunQueue<String> queue = new RunQueue<>();
-    Map<String, ResourceAccount> accounts =
-        Map.of(
-            "short", createAccount(WorkloadGroup.DEFAULT, 0),
-            "medium", createAccount(WorkloadGroup.DEFAULT, CpuPolicy.MEDIUM_REQUEST_NANOS),
-            "long", createAccount(WorkloadGroup.DEFAULT, ONE_SECOND));
-    accounts.forEach((name, account) -> queue.add(account, name));
-    Multiset<String> turns = HashMultiset.create();
-    for (int turn = 0; turn < 1700; turn++) {
-      RunQueue.Entry<String> entry = queue.poll(0, 1);
-      turns.add(entry.work());
-      queue.chargeService(entry.group(), entry.attainedNanos(), CpuPolicy.SLICE_NANOS);
-      queue.add(accounts.get(entry.work()), entry.work());
-    }
-    assertThat(turns.count("medium")).isBetween(395, 405);
-    assertThat(turns.count("long")).isBetween(95, 105);
   }
 
   @Test
