@@ -495,6 +495,7 @@ public final class DistributedScan
   private void addStatistics(ScanStatistics scanned) {
     readRowCount += scanned.rowsRead();
     addStatistics(scanned, context.getStatistics());
+    context.getRowReadLimit().addAcceptedRows(scanned.rowsRead());
   }
 
   /** Adds the reads of one reply to a statement's {@code statistics}. */
@@ -505,7 +506,6 @@ public final class DistributedScan
     statistics.addCount(Counter.DISK_BYTES, scanned.disk().byteCount());
     statistics.addCount(Counter.DISK_READS, scanned.disk().readCount());
     statistics.addCount(Counter.DISK_WAIT_NANOS, scanned.disk().waitNanos());
-    context.getRowReadLimit().addAcceptedRows(scanned.rowsRead());
   }
 
   private void acceptResult(List<ScanTask> tasks, ScanResult result) {

@@ -3,17 +3,17 @@ package dev.skipline.engine.partition;
 import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
 
-import dev.skipline.storage.io.LittleEndian;
 import dev.skipline.core.vector.ScratchArrays;
+import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link PackedRows#BIT_PACKED} form of a cell's numbers, less their base. The rows are cut into
- * <i>slices</i> of equal length, and word {@code i} holds row {@code i} of each, so that packing is a
- * vector operation. The few <i>exceptions</i> that exceed their bits are stored apart.
+ * The {@link PackedRows#BIT_PACKED} form of a cell's numbers, less their base. The rows are cut
+ * into <i>slices</i> of equal length, and word {@code i} holds row {@code i} of each, so that
+ * packing is a vector operation. The few <i>exceptions</i> that exceed their bits are stored apart.
  *
  * <pre>
  * the words, in as many bytes as the bits of all slices need
@@ -35,7 +35,8 @@ record BitPacking(int bitCount, int sliceCount, IntArrayList exceptionRows) {
     for (int bits = 1; bits <= Long.SIZE; bits++) {
       int best = 1;
       for (int slices = 2; slices <= Math.min(MAX_SLICE_COUNT, Long.SIZE / bits); slices++) {
-        best = getWordBytes(bits, slices) * best < getWordBytes(bits, best) * slices ? slices : best;
+        best =
+            getWordBytes(bits, slices) * best < getWordBytes(bits, best) * slices ? slices : best;
       }
       SLICE_COUNTS[bits] = best;
     }
@@ -46,7 +47,8 @@ record BitPacking(int bitCount, int sliceCount, IntArrayList exceptionRows) {
   }
 
   /** Returns null unless a packing takes fewer than {@code width} bytes per row. */
-  static @Nullable BitPacking choosePacking(long[] numbers, int rowCount, long base, long range, int width) {
+  static @Nullable BitPacking choosePacking(
+      long[] numbers, int rowCount, long base, long range, int width) {
     if (width == 0 || rowCount < MIN_ROWS || rowCount > Character.MAX_VALUE) {
       return null;
     }
@@ -62,11 +64,14 @@ record BitPacking(int bitCount, int sliceCount, IntArrayList exceptionRows) {
     return packing.countBytes(rowCount) < rowCount * width ? packing : null;
   }
 
-  /** A sample misses the rarest values, so exceptions must save two bits a row beyond their cost. */
+  /**
+   * A sample misses the rarest values, so exceptions must save two bits a row beyond their cost.
+   */
   private static int chooseBitCount(long[] numbers, int rowCount, long base, int rangeBits) {
     int[] countsByBits = new int[Long.SIZE + 1];
     for (int index = 0; index < SAMPLE_COUNT; index++) {
-      countsByBits[Long.SIZE - Long.numberOfLeadingZeros(numbers[index * rowCount / SAMPLE_COUNT] - base)]++;
+      countsByBits[
+          Long.SIZE - Long.numberOfLeadingZeros(numbers[index * rowCount / SAMPLE_COUNT] - base)]++;
     }
     int best = rangeBits;
     int bestCost = (rangeBits - 2) * SAMPLE_COUNT;
@@ -82,7 +87,9 @@ record BitPacking(int bitCount, int sliceCount, IntArrayList exceptionRows) {
   }
 
   int countBytes(int rowCount) {
-    return Math.ceilDiv(rowCount, sliceCount) * getWordBytes(bitCount, sliceCount) + exceptionRows.size() * EXCEPTION_BYTES + FOOTER_BYTES;
+    return Math.ceilDiv(rowCount, sliceCount) * getWordBytes(bitCount, sliceCount)
+        + exceptionRows.size() * EXCEPTION_BYTES
+        + FOOTER_BYTES;
   }
 
   /** Returns the end of what it has written. It may overwrite the trailer. */
@@ -90,7 +97,14 @@ record BitPacking(int bitCount, int sliceCount, IntArrayList exceptionRows) {
     int wordCount = Math.ceilDiv(rowCount, sliceCount);
     long[] words = ScratchArrays.takeLongs(wordCount);
     for (int from = 0, shift = 0; from < rowCount; from += wordCount, shift += bitCount) {
-      packSlice(numbers, from, Math.min(wordCount, rowCount - from), base, -1L >>> -bitCount, shift, words);
+      packSlice(
+          numbers,
+          from,
+          Math.min(wordCount, rowCount - from),
+          base,
+          -1L >>> -bitCount,
+          shift,
+          words);
     }
     int wordBytes = getWordBytes(bitCount, sliceCount);
     CellKernels.writeNumbers(words, wordCount, 0, wordBytes, target, offset);
@@ -104,11 +118,16 @@ record BitPacking(int bitCount, int sliceCount, IntArrayList exceptionRows) {
     return end + FOOTER_BYTES;
   }
 
-  private static void packSlice(long[] numbers, int from, int count, long base, long mask, int shift, long[] words) {
+  private static void packSlice(
+      long[] numbers, int from, int count, long base, long mask, int shift, long[] words) {
     int i = 0;
     for (; i <= count - LONG_LANES; i += LONG_LANES) {
-      LongVector.fromArray(LONGS, numbers, from + i).sub(base).and(mask).lanewise(VectorOperators.LSHL, shift)
-          .or(LongVector.fromArray(LONGS, words, i)).intoArray(words, i);
+      LongVector.fromArray(LONGS, numbers, from + i)
+          .sub(base)
+          .and(mask)
+          .lanewise(VectorOperators.LSHL, shift)
+          .or(LongVector.fromArray(LONGS, words, i))
+          .intoArray(words, i);
     }
     for (; i < count; i++) {
       words[i] |= ((numbers[from + i] - base) & mask) << shift;
@@ -116,9 +135,13 @@ record BitPacking(int bitCount, int sliceCount, IntArrayList exceptionRows) {
   }
 
   /** Reads the numbers that end at offset {@code end}, and returns the offset of their start. */
-  static int readNumbers(byte[] bytes, int end, int bitCount, long base, long[] numbers, int firstRow, int rowCount) {
+  static int readNumbers(
+      byte[] bytes, int end, int bitCount, long base, long[] numbers, int firstRow, int rowCount) {
     int sliceCount = bytes[end - 1];
-    int exceptionsStart = end - FOOTER_BYTES - (char) LittleEndian.getLong(bytes, end - FOOTER_BYTES) * EXCEPTION_BYTES;
+    int exceptionsStart =
+        end
+            - FOOTER_BYTES
+            - (char) LittleEndian.getLong(bytes, end - FOOTER_BYTES) * EXCEPTION_BYTES;
     int wordCount = Math.ceilDiv(rowCount, sliceCount);
     int wordBytes = getWordBytes(bitCount, sliceCount);
     int start = exceptionsStart - wordCount * wordBytes;
@@ -126,18 +149,31 @@ record BitPacking(int bitCount, int sliceCount, IntArrayList exceptionRows) {
     CellKernels.readNumbers(bytes, start, wordBytes, 0, numbers, firstRow, wordCount);
     for (int slice = sliceCount - 1; slice >= 0; slice--) {
       int from = slice * wordCount;
-      unpackSlice(numbers, firstRow, firstRow + from, Math.min(wordCount, rowCount - from), base, -1L >>> -bitCount, slice * bitCount);
+      unpackSlice(
+          numbers,
+          firstRow,
+          firstRow + from,
+          Math.min(wordCount, rowCount - from),
+          base,
+          -1L >>> -bitCount,
+          slice * bitCount);
     }
     for (int offset = exceptionsStart; offset < end - FOOTER_BYTES; offset += EXCEPTION_BYTES) {
-      numbers[firstRow + (char) LittleEndian.getLong(bytes, offset)] = LittleEndian.getLong(bytes, offset + Character.BYTES);
+      numbers[firstRow + (char) LittleEndian.getLong(bytes, offset)] =
+          LittleEndian.getLong(bytes, offset + Character.BYTES);
     }
     return start;
   }
 
-  private static void unpackSlice(long[] numbers, int from, int to, int count, long base, long mask, int shift) {
+  private static void unpackSlice(
+      long[] numbers, int from, int to, int count, long base, long mask, int shift) {
     int i = 0;
     for (; i <= count - LONG_LANES; i += LONG_LANES) {
-      LongVector.fromArray(LONGS, numbers, from + i).lanewise(VectorOperators.LSHR, shift).and(mask).add(base).intoArray(numbers, to + i);
+      LongVector.fromArray(LONGS, numbers, from + i)
+          .lanewise(VectorOperators.LSHR, shift)
+          .and(mask)
+          .add(base)
+          .intoArray(numbers, to + i);
     }
     for (; i < count; i++) {
       numbers[to + i] = (numbers[from + i] >>> shift & mask) + base;

@@ -1,6 +1,5 @@
 package dev.skipline.engine.partition;
 
-import java.util.Arrays;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
@@ -13,6 +12,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A column in the form in which {@link RowPacker} writes it to the cells of {@link PackedRows}. */
@@ -31,8 +31,8 @@ public final class CellColumn {
   final long[] numbers;
   final long base;
   final long range;
- final int width;
- final int format;
+  final int width;
+  final int format;
 
   private CellColumn(Vector column, byte[] dictionary, int textFormat) {
     this.dictionary = dictionary;
@@ -46,7 +46,10 @@ public final class CellColumn {
     format = textFormat | (nulls == null ? 0 : PackedRows.HAS_NULLS);
   }
 
-  /** Whether both columns are the same plain numbers, as {@code count(*)} and a sum's count often are. */
+  /**
+   * Whether both columns are the same plain numbers, as {@code count(*)} and a sum's count often
+   * are.
+   */
   boolean equalsNumbers(CellColumn other, int rowCount) {
     return (format | other.format) == 0
         && text == null

@@ -28,7 +28,9 @@ import java.util.List;
  *
  * Protocol 5 adds two forms of TEXT. With PACKED_TEXT, the values are those of {@code NumericText},
  * and no strings precede them. With DICTIONARY, they are indexes of the preceding strings, after
- * which come the length of each and then their number, in 2 bytes each. It also adds two forms of the numbers. With BIT_PACKED, they are a {@link BitPacking} whose bit count is the width. With COPY, they equal those of the column that is width columns later.
+ * which come the length of each and then their number, in 2 bytes each. It also adds two forms of
+ * the numbers. With BIT_PACKED, they are a {@link BitPacking} whose bit count is the width. With
+ * COPY, they equal those of the column that is width columns later.
  *
  * <p>An OBJECT column is packed as the TEXT that {@link ObjectCodec} makes of it.
  */
@@ -45,8 +47,8 @@ public record PackedRows(Batch batch, int index) {
   static final int HAS_NULLS = 1;
   static final int PACKED_TEXT = 2;
   static final int DICTIONARY = 4;
- static final int BIT_PACKED = 8;
- static final int COPY = 16;
+  static final int BIT_PACKED = 8;
+  static final int COPY = 16;
 
   public static boolean isPacked(Batch batch, List<DataType> originalTypes) {
     return batch.columns().size() != originalTypes.size();

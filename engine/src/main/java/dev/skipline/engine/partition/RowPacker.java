@@ -1,7 +1,5 @@
 package dev.skipline.engine.partition;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
@@ -11,7 +9,9 @@ import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Radix-partitions a batch into {@link PackedRows}. Every node assigns a key to the same partition.
@@ -29,7 +29,9 @@ public final class RowPacker {
    */
   private record NumberForm(int width, int formatBits, @Nullable BitPacking packing) {
     long countBytes(int rowCount) {
-      return packing != null ? packing.countBytes(rowCount) : formatBits == 0 ? (long) rowCount * width : 0;
+      return packing != null
+          ? packing.countBytes(rowCount)
+          : formatBits == 0 ? (long) rowCount * width : 0;
     }
   }
 
@@ -73,26 +75,34 @@ public final class RowPacker {
 
   /** Packs each row into the partition of its hash. Rows keep their order within a partition. */
   public static Batch packBatch(Batch batch, long[] hashes) {
-    return new RowPacker(hashes).packColumns(batch.columns().stream().map(CellColumn::of).toList(), false);
+    return new RowPacker(hashes)
+        .packColumns(batch.columns().stream().map(CellColumn::of).toList(), false);
   }
 
-  /** Packs {@code rowCount} rows, at least one, into one cell of {@code partition}.
+  /**
+   * Packs {@code rowCount} rows, at least one, into one cell of {@code partition}.
    *
    * @param isCompact whether the numbers may have the forms of protocol 5
    */
-  public static PackedRows packCell(int partition, int rowCount, List<CellColumn> columns, boolean isCompact) {
+  public static PackedRows packCell(
+      int partition, int rowCount, List<CellColumn> columns, boolean isCompact) {
     return new PackedRows(new RowPacker(partition, rowCount).packColumns(columns, isCompact), 0);
   }
 
   private static NumberForm chooseCompactForm(List<CellColumn> columns, int index, int rowCount) {
     CellColumn column = columns.get(index);
-    for (int distance = 1; column.width > 0 && distance <= MAX_COPY_DISTANCE && index + distance < columns.size(); distance++) {
+    for (int distance = 1;
+        column.width > 0 && distance <= MAX_COPY_DISTANCE && index + distance < columns.size();
+        distance++) {
       if (column.equalsNumbers(columns.get(index + distance), rowCount)) {
         return new NumberForm(distance, PackedRows.COPY, null);
       }
     }
-    BitPacking packing = BitPacking.choosePacking(column.numbers, rowCount, column.base, column.range, column.width);
-    return packing == null ? new NumberForm(column.width, 0, null) : new NumberForm(packing.bitCount(), PackedRows.BIT_PACKED, packing);
+    BitPacking packing =
+        BitPacking.choosePacking(column.numbers, rowCount, column.base, column.range, column.width);
+    return packing == null
+        ? new NumberForm(column.width, 0, null)
+        : new NumberForm(packing.bitCount(), PackedRows.BIT_PACKED, packing);
   }
 
   private static int[] sortByPartition(long[] hashes, int[] offsets) {
@@ -114,21 +124,35 @@ public final class RowPacker {
   /** Only a sole cell can be compact. */
   private Batch packColumns(List<CellColumn> columns, boolean isCompact) {
     NumberForm[] forms = new NumberForm[columns.size()];
-    Arrays.setAll(forms, index -> isCompact ? chooseCompactForm(columns, index, ends.getInt(0)) : new NumberForm(columns.get(index).width, 0, null));
+    Arrays.setAll(
+        forms,
+        index ->
+            isCompact
+                ? chooseCompactForm(columns, index, ends.getInt(0))
+                : new NumberForm(columns.get(index).width, 0, null));
     int cellCount = ends.size();
     int[] starts = new int[cellCount];
     long byteCount = 0;
     for (int cell = 0; cell < cellCount; cell++) {
       starts[cell] = (int) byteCount;
-      for (int column = 0; column < forms.length; column++) { byteCount += countBytes(columns.get(column), forms[column], getStart(cell), ends.getInt(cell));
+      for (int column = 0; column < forms.length; column++) {
+        byteCount +=
+            countBytes(columns.get(column), forms[column], getStart(cell), ends.getInt(cell));
       }
     }
     byte[] bytes = new byte[Math.toIntExact(byteCount)];
     int[] offsets = starts.clone();
     // One column at a time, so that the source of the random reads stays in the cache.
-    for (int column = 0; column < forms.length; column++) { for (int cell = 0; cell < cellCount; cell++) {
+    for (int column = 0; column < forms.length; column++) {
+      for (int cell = 0; cell < cellCount; cell++) {
         offsets[cell] =
-            writeColumn(columns.get(column), forms[column], getStart(cell), ends.getInt(cell), bytes, offsets[cell]);
+            writeColumn(
+                columns.get(column),
+                forms[column],
+                getStart(cell),
+                ends.getInt(cell),
+                bytes,
+                offsets[cell]);
       }
     }
     Vector cells = new TextVector(cellCount, bytes, starts, offsets, null);
@@ -141,14 +165,16 @@ public final class RowPacker {
     long byteCount =
         PackedRows.TRAILER_BYTES
             + column.dictionary.length
-            + form.countBytes(to - from) + (column.nulls == null ? 0 : to - from);
+            + form.countBytes(to - from)
+            + (column.nulls == null ? 0 : to - from);
     for (int i = from; column.text != null && i < to; i++) {
       byteCount += column.numbers[rows[i]];
     }
     return byteCount;
   }
 
-  private int writeColumn(CellColumn column, NumberForm form, int from, int to, byte[] target, int offset) {
+  private int writeColumn(
+      CellColumn column, NumberForm form, int from, int to, byte[] target, int offset) {
     int end = column.text == null ? offset : writeText(column.text, from, to, target, offset);
     if (column.dictionary.length > 0) {
       System.arraycopy(column.dictionary, 0, target, end, column.dictionary.length);
@@ -157,7 +183,10 @@ public final class RowPacker {
     for (int i = from; column.nulls != null && i < to; i++) {
       target[end++] = (byte) (column.nulls[rows[i]] ? 1 : 0);
     }
-    if (form.packing != null) { end = form.packing.writeNumbers(column.numbers, to, column.base, target, end); } else if (form.formatBits == 0 && form.width > 0) { end = writeNumbers(column.numbers, from, to, column.base, column.width, target, end);
+    if (form.packing != null) {
+      end = form.packing.writeNumbers(column.numbers, to, column.base, target, end);
+    } else if (form.formatBits == 0 && form.width > 0) {
+      end = writeNumbers(column.numbers, from, to, column.base, column.width, target, end);
     }
     LittleEndian.putLong(target, end, column.base);
     target[end + Long.BYTES] = (byte) form.width;

@@ -98,8 +98,9 @@ public final class RowUnpacker {
     return new Batch(rowCount, Arrays.asList(columns));
   }
 
-  private static LongVector unpackNumbers(Cell[] cells, long[][] numbersByColumn, int column, int rowCount) {
- long[] numbers = numbersByColumn[column];
+  private static LongVector unpackNumbers(
+      Cell[] cells, long[][] numbersByColumn, int column, int rowCount) {
+    long[] numbers = numbersByColumn[column];
     boolean[] nulls = null;
     int firstRow = 0;
     for (Cell cell : cells) {
@@ -109,14 +110,18 @@ public final class RowUnpacker {
       cell.format = cell.bytes[trailer + Long.BYTES + 1];
       if ((cell.format & PackedRows.COPY) != 0) {
         cell.end = trailer;
-        System.arraycopy(numbersByColumn[column + width], firstRow, numbers, firstRow, cell.rowCount);
+        System.arraycopy(
+            numbersByColumn[column + width], firstRow, numbers, firstRow, cell.rowCount);
       } else if ((cell.format & PackedRows.BIT_PACKED) != 0) {
-        cell.end = BitPacking.readNumbers(cell.bytes, trailer, width, base, numbers, firstRow, cell.rowCount);
+        cell.end =
+            BitPacking.readNumbers(
+                cell.bytes, trailer, width, base, numbers, firstRow, cell.rowCount);
       } else {
         cell.end = trailer - cell.rowCount * width;
-        CellKernels.readNumbers(cell.bytes, cell.end, width, base, numbers, firstRow, cell.rowCount);
+        CellKernels.readNumbers(
+            cell.bytes, cell.end, width, base, numbers, firstRow, cell.rowCount);
       }
-if ((cell.format & PackedRows.HAS_NULLS) != 0) {
+      if ((cell.format & PackedRows.HAS_NULLS) != 0) {
         nulls = nulls == null ? new boolean[rowCount] : nulls;
         cell.end -= cell.rowCount;
         for (int i = 0; i < cell.rowCount; i++) {

@@ -177,7 +177,10 @@ public final class RadixAggregation implements AutoCloseable {
 
   PackedRows packCell(int partition, Batch partial, boolean usesCompactText) {
     return RowPacker.packCell(
-        partition, partial.rowCount(), keyWords.toCellColumns(partial, usesCompactText), usesCompactText);
+        partition,
+        partial.rowCount(),
+        keyWords.toCellColumns(partial, usesCompactText),
+        usesCompactText);
   }
 
   private void drainCells(List<PackedRows> cells) {
