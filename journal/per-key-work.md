@@ -66,15 +66,27 @@ A harness without RPC, for 60 nodes with 1.6 million rows each and 16 million su
 | Merge | 11.6, 13.3 | 15.1, 15.9 |
 | Bytes per row | 6.2 | 6.3 |
 
-Rows that skip the hash table now skip the aggregator too, and their cells are not copied again.
+Rows that skip the hash table now skip the aggregator too, and their cells are not copied again. The slower merge was mostly a colder compiler: after 60 rounds it took 14.6 ns against 13.2.
+
+On 30 machines this query then took 46% of the blend's CPU: 25 s and 2.1 GB for a week. RPC threads and tunnels took 18% of the machines for about 2 GB/s, so a byte cost up to 10 ns there.
+A few machine subscribers in each cell made every count two bytes wide, and a sum's count repeated `count(*)`. Cells now pack numbers by bits, with exceptions, and name a column that repeats another.
+The time to pack did not measurably change.
+
+| Bytes per scanned row | Whole bytes | Bits |
+|---|---|---|
+| 16 million subscribers, 1.6 million rows a node (a day on 30 nodes) | 6.18 | 5.51 |
+| The same, 11 million rows a node (a week) | 5.33 | 3.91 |
+| 40 million subscribers, 5.6 million rows a node (a week on 300 nodes) | 7.39 | 5.97 |
+
+Half of the rest is the key. Sorting a cell to send gaps would save 12 bits a group, and by my estimate cost as much CPU time as those bits do.
 
 **What failed.**
 
 - Branch-free insertion, in two forms, took 6 to 13 ns a key against 6 to 13 with branches, for 16,000 to 76,000 groups. This repeats the finding of radix-aggregation.md on another CPU.
 - Sending raw rows up to 1.7 rows per group gained nothing for a week: packing fell from 25 to 13 ns, but the merge and the bytes grew by as much. The threshold is 1.35.
 
-**What stands in the way** is the network. The RPC threads took 420 ms for 140 MB between nodes, and the collector 170 ms more, so a row of 6.3 bytes costs over 20 ns, as much as all operators together.
-Buckets by key range with dense arrays would save 2 bytes and half of the merge, which I estimate at a fifth of the total, and would need a second partitioning in the planner, the spill and the broker.
+**What stands in the way** is the network. The RPC threads took 420 ms for 140 MB between nodes, and the collector 170 ms more, so a row of 6 bytes costs over 20 ns even on loopback, as much as all operators together.
+Buckets by key range with dense arrays would save 2 bytes and half of the merge, which I estimate at a fifth to a third of the total, and would need a second partitioning in the planner, the spill and the broker.
 Only rows that are stored by key avoid the exchange.
 
 ## Percentiles
