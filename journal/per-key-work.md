@@ -48,6 +48,8 @@ caches only the arrays: 20 MB for 40 million keys with six values, and 5 MB for 
 
 The query went from 7,670 and 10,720 ms of the nodes' processes to about 100 ms in the scan. The first one after a restart took 3.2 s, in which the broker read 40 million rows.
 
+`IN` and `EXISTS` use the bitmap of the keys, if the other input is the larger: `NOT EXISTS` went from 6,400 ms to about 600.
+
 A broker would send 6 GB to give that array to 300 nodes. It sends it to three, and each node that has it serves three more. A node polls its parent instead of waiting in a call, because
 the trees of two concurrent scans can make two nodes each other's parent.
 
@@ -97,5 +99,6 @@ by region went from 371 to 505 ms to 175. Doubles do not gain, because their sor
 ## Not done
 
 - Distinct IMEIs are packed into words already, but are sparse: 15 ns a row in the scan, and 7 bytes on the wire. Hexadecimal identifiers are still strings.
-- `ChecksummedFile.copyBlock`, 6.5% of a node, is one copy from memory and a CRC in the L1 cache. I did not try to shorten it.
+- `ChecksummedFile.copyBlock`, 6.5% of a node, is one copy from memory and a CRC in the L1 cache. In isolation it takes 300 to 530 ns a block, for runs of 32 to 2 blocks. Touching later blocks
+  first made it 1 to 15% slower. One copy for a whole run was 13% faster, which is under 1% of a node, and was not built.
 - A cancelled query keeps none of its finished days.

@@ -44,6 +44,7 @@ class LookupTableJoinTest {
           true | tier, count(id), sum(amount), max(branch) | LEFT JOIN lookup_accounts ON account = id GROUP BY 1
           true | tier, sum(id), count(*) | JOIN lookup_accounts ON account = id AND branch > 20 * amount GROUP BY 1
           true | tier, count(*) | LEFT JOIN lookup_accounts ON account = id AND tier <> 'tier 2' GROUP BY 1
+          true | amount, count(*) | WHERE NOT EXISTS (SELECT FROM lookup_accounts WHERE id = account AND tier = 'tier 1') GROUP BY 1
           false | tier, count(*) | LEFT JOIN lookup_accounts ON account = household GROUP BY 1
           """)
   void equalsTheHashJoin(boolean usesLookups, String outputs, String clauses) throws Exception {

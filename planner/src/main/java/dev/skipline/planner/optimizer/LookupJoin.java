@@ -30,6 +30,17 @@ record LookupJoin(LookupTable table) {
   }
 
   /**
+   * Returns {@code build} without a DISTINCT at its root. A table has unique keys or is not built.
+   */
+  static Plan omitDistinct(Plan build) {
+    return build instanceof Plan.Aggregate(Plan input, var groups, var outputs)
+            && groups.aggregates().isEmpty()
+            && groups.keys().size() == 1
+        ? new Plan.Project(input, groups.keys(), outputs)
+        : build;
+  }
+
+  /**
    * Returns a plan without {@code join}, whose right input has the {@code outputs} of the table.
    */
   Plan rewriteJoin(Plan.Join join, List<ColumnReference> outputs, ExpressionFactory factory) {

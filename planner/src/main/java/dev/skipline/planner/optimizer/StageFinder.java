@@ -70,7 +70,12 @@ final class StageFinder {
     }
     List<ColumnReference> columns =
         ScanFolding.retainRequired(build.outputs(), build.outputs(), inputColumns);
-    boolean isCoded = hasCachedCodes(join, columns);
+    if ((rowCount > computeRowLimit(join.left()) || context.isOversized(build))
+        && testsCachedKeys(join)
+        && suitsLookupTable(join)) {
+      return addCandidate(new Candidate(join, columns, rowCount, true));
+    }
+    boolean isCoded = hasCachedCodes(join, build, JoinConditions.of(join).rightKeys(), columns);
     boolean readsRows =
         !context.isOversized(build)
             && (rowCount <= computeRowLimit(join.left())
@@ -80,16 +85,40 @@ final class StageFinder {
             && (!readsRows
                 || (rowCount > OptimizerPolicy.MEDIUM_STAGE_ROWS
                     && !fitsCacheAsRows(build, columns)))
-            && LookupJoin.supportsJoin(join)
-            && streamsScan(join.left())
-            && !context.hasFailedLookupTable(build);
+            && suitsLookupTable(join);
     if (!readsRows && !isLookupTable) {
       return hasLeftCandidate;
     }
-    if (best == null || rowCount < best.rowCount) {
-      best = new Candidate(join, columns, rowCount, isLookupTable);
+    return addCandidate(new Candidate(join, columns, rowCount, isLookupTable));
+  }
+
+  private boolean addCandidate(Candidate candidate) {
+    if (best == null || candidate.rowCount < best.rowCount) {
+      best = candidate;
     }
     return true;
+  }
+
+  private boolean suitsLookupTable(Plan.Join join) {
+    return LookupJoin.supportsJoin(join)
+        && streamsScan(join.left())
+        && !context.hasFailedLookupTable(join.right());
+  }
+
+  /** Whether the right input is the distinct keys of a cached table, as IN and EXISTS make it. */
+  private boolean testsCachedKeys(Plan.Join join) {
+    if (!(LookupJoin.omitDistinct(join.right()) instanceof Plan.Project(Plan rows, var keys, _))
+        || keys.size() != 1) {
+      return false;
+    }
+    Plan input = rows;
+    Expression key = keys.getFirst();
+    while (input instanceof Plan.Project project && key instanceof ColumnReference column) {
+      key = project.expressions().get(project.outputs().indexOf(column));
+      input = project.input();
+    }
+    return key instanceof ColumnReference column
+        && hasCachedCodes(join, input, List.of(column), List.of(column));
   }
 
   /** Only scans name their arrays. A task above them would get a copy of each. */
@@ -126,12 +155,11 @@ final class StageFinder {
   }
 
   /**
-   * Whether the right input of {@code join} is probably cached, and becomes a few bits per key on
-   * the storage nodes. It may then have any size.
+   * Whether {@code build}, the right input of {@code join}, is probably cached, and becomes a few
+   * bits per key on the storage nodes. It may then have any size.
    */
-  private boolean hasCachedCodes(Plan.Join join, List<ColumnReference> columns) {
-    Plan build = join.right();
-    List<Expression> keys = JoinConditions.of(join).rightKeys();
+  private boolean hasCachedCodes(
+      Plan.Join join, Plan build, List<Expression> keys, List<ColumnReference> columns) {
     if (join.kind().readsBuildMatches()
         || keys.size() != 1
         || !keys.getFirst().type().kind().isInteger()

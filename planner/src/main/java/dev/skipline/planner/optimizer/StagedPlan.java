@@ -65,7 +65,11 @@ public final class StagedPlan {
         ? null
         : new Stage(
             new Optimizer(context, estimates)
-                .optimizePlan(candidate.join().right(), candidate.columns()),
+                .optimizePlan(
+                    candidate.isLookupTable()
+                        ? LookupJoin.omitDistinct(candidate.join().right())
+                        : candidate.join().right(),
+                    candidate.columns()),
             candidate.join(),
             candidate.isLookupTable());
   }
