@@ -17,6 +17,7 @@
     <module>catalog</module>
     <module>worker</module>
     <module>ingest</module>
+    <module>backup</module>
     <module>broker</module>
     <module>server</module>
     <module>cli</module>

@@ -10,6 +10,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.skipline</groupId>
+      <artifactId>skipline-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.skipline</groupId>
       <artifactId>skipline-broker</artifactId>
       <version>${project.version}</version>
     </dependency>

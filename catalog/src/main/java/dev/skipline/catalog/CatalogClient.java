@@ -192,8 +192,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
 
   /** Submits {@code command}, and reads the definition of the write's table from {@code view}. */
   OpenWrite openWrite(CatalogCommand command, long tableId, Catalog view) {
-    long writeId = submitPreparation(command);
-    openWriteIds.add(writeId);
+    long writeId = beginRenewedWrite(command);
     try (CatalogLease lease = view.readState()) {
       PlacementInput placement = PlacementInput.of(lease.getState());
       return new OpenWrite(writeId, lease.getState().getTable(tableId).schema(), placement);
@@ -201,6 +200,13 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       abortWrite(writeId);
       throw failure;
     }
+  }
+
+  /** Submits {@code command}, whose result is the ID of an open write, and renews that write. */
+  public long beginRenewedWrite(CatalogCommand command) {
+    long writeId = submitPreparation(command);
+    openWriteIds.add(writeId);
+    return writeId;
   }
 
   /** Stops renewing a write that has committed. */

@@ -174,7 +174,7 @@ public final class SessionCatalog implements Catalog {
       SqlException reason =
           new SqlException(
               SqlState.ADMIN_SHUTDOWN,
-              "terminating connection because its temporary tables expired while the broker had no contact with the catalog");
+              "terminating connection because its temporary tables expired while the broker had no contact with the catalog, or a backup was restored");
       terminateSession.accept(reason);
       throw reason;
     }

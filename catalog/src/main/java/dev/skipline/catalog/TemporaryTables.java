@@ -71,9 +71,13 @@ public record TemporaryTables(
         MAX_WRITE_COUNT);
   }
 
-  /** Whether the leader has closed one of the writes, because the broker did not renew it. */
+  /**
+   * Whether the leader has closed one of the writes, because the broker did not renew it, or a
+   * restored backup has the ID of one of the tables.
+   */
   boolean hasExpiredWrite(CatalogState state) {
-    return !state.openWrites().keySet().containsAll(writeIds);
+    return !state.openWrites().keySet().containsAll(writeIds)
+        || tables.stream().anyMatch(table -> state.findTable(table.schema().id()) != null);
   }
 
   CatalogState addToState(CatalogState state) {

@@ -1,6 +1,7 @@
 package dev.skipline.cli;
 
 import dev.skipline.cli.admin.AdminCommand;
+import dev.skipline.cli.admin.BackupCommand;
 import dev.skipline.cli.client.SqlCommand;
 import dev.skipline.cli.load.LoadCommand;
 import dev.skipline.cli.local.ClusterCommand;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
     },
     subcommands = {
       AdminCommand.class,
+      BackupCommand.class,
       ClusterCommand.class,
       LoadCommand.class,
       ServerCommand.class,

@@ -33,6 +33,7 @@ class ArchitectureTest {
           "catalog",
           "worker",
           "ingest",
+          "backup",
           "broker",
           "server",
           "cli",
@@ -127,7 +128,8 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "storage", "engine", "planner", "catalog", "worker", "ingest", "broker", "server", "cli"
+        "storage", "engine", "planner", "catalog", "worker", "ingest", "backup", "broker", "server",
+        "cli"
       })
   void packagesHaveNoCycles(String module) {
     slices().matching("dev.skipline." + module + ".(**)").should().beFreeOfCycles().check(CLASSES);

@@ -3,11 +3,13 @@ package dev.skipline.catalog.maintenance;
 import dev.skipline.catalog.CatalogProtocol.ClientLease;
 import dev.skipline.catalog.NodeReport;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.PendingRestore;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -64,9 +66,15 @@ final class LeaseTable {
 
   List<Long> listExpiredWrites(CatalogState state) {
     renewedNanosByWrite.keySet().removeIf(state::isWriteClosed);
+    Set<Long> restoreIds = PendingRestore.collectRestores(state).keySet();
     return state.openWrites().keySet().stream()
-        .filter(writeId ->
-            isExpired(renewedNanosByWrite.computeIfAbsent(writeId, _ -> System.nanoTime())))
+        .filter(writeId -> {
+          long renewedNanos = renewedNanosByWrite.computeIfAbsent(writeId, _ -> System.nanoTime());
+          return System.nanoTime() - renewedNanos
+              > (restoreIds.contains(writeId)
+                  ? PendingRestore.LEASE_DURATION.toNanos()
+                  : LEASE_NANOS);
+        })
         .toList();
   }
 

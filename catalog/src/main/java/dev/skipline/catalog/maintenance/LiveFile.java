@@ -36,6 +36,15 @@ record LiveFile(long tableId, Part part, StoredFile file, boolean recent) {
             .forEach(file -> action.accept(new LiveFile(tableId, part, file, false)));
       }
     }
+    state
+        .retained()
+        .holds()
+        .streamParts()
+        .forEach(part -> {
+          for (StoredFile file : CatalogState.listFiles(part)) {
+            action.accept(new LiveFile(CatalogState.NO_TABLE_ID, part, file, false));
+          }
+        });
   }
 
   static List<LiveFile> findFiles(CatalogState state, Set<FileId> ids) {

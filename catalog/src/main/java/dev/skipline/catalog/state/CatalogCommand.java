@@ -44,7 +44,11 @@ public sealed interface CatalogCommand
         CatalogCommand.BeginStagedWrite,
         CatalogCommand.ReserveIds,
         CatalogCommand.WithReservedIds,
-        CatalogCommand.CheckTable {
+        CatalogCommand.CheckTable,
+        CatalogCommand.HoldParts,
+        CatalogCommand.BeginRestore,
+        CatalogCommand.StageRestore,
+        CatalogCommand.PublishRestore {
   /** Names a new cluster and creates its first user. It has no effect on an initialized one. */
   @Tag(2)
   record Initialize(String clusterId, User administrator, int replicaCount, int featureLevel)
@@ -223,5 +227,40 @@ public sealed interface CatalogCommand
   @Tag(104)
   record CheckTable(
       long tableId, long schemaEpoch, @Nullable Long loadVersion, @Nullable Long rowCount)
+      implements CatalogCommand {}
+
+  /**
+   * Keeps the parts of the writes below {@code endWriteId} that are released from now on, until the
+   * open write {@code writeId} of a backup closes. A repetition replaces {@code endWriteId}.
+   */
+  @Tag(250)
+  record HoldParts(long writeId, long endWriteId) implements CatalogCommand {
+    /** The feature level of this command and those of restores. */
+    public static final int FEATURE_LEVEL = 5;
+  }
+
+  /**
+   * Opens the write of a restore from a backup, unless one with this {@code key} is open. The
+   * result's value is its ID, and its table ID is unused.
+   *
+   * @param firstId the least ID that the backup has not used
+   * @param projectionIdCount how many projection IDs to reserve; see {@link PendingRestore}
+   */
+  @Tag(251)
+  record BeginRestore(String key, boolean isWholeCatalog, long firstId, int projectionIdCount)
+      implements CatalogCommand {}
+
+  /** Stores a piece of an encoded {@link CatalogSnapshot}. Index 0 discards earlier pieces. */
+  @Tag(252)
+  record StageRestore(long writeId, int index, byte[] content) implements CatalogCommand {}
+
+  /**
+   * Adds the contents of the staged snapshot, whose files all belong to the write, and closes it.
+   * The result's value is the new load version.
+   *
+   * @param confirmedPosition see {@link Commit#confirmedPosition}
+   */
+  @Tag(253)
+  record PublishRestore(long writeId, int pieceCount, long confirmedPosition)
       implements CatalogCommand {}
 }

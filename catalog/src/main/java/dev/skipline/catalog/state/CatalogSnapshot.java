@@ -56,19 +56,24 @@ public record CatalogSnapshot(
 
   /** A {@link RetainedPartSet}. */
   public record RetainedContents(
-      long gracePeriodMillis, List<Removal> removals, Map<Long, List<Part>> partsByTable) {
+      long gracePeriodMillis,
+      List<Removal> removals,
+      Map<Long, List<Part>> partsByTable,
+      BackupHolds.@Nullable Contents holds) {
     static RetainedContents of(RetainedPartSet retained) {
       return new RetainedContents(
           retained.gracePeriodMillis(),
           List.copyOf(retained.removals().values()),
-          Maps.toMap(retained.partsByTable().keySet(), retained::listParts));
+          Maps.toMap(retained.partsByTable().keySet(), retained::listParts),
+          retained.holds().toContents());
     }
 
     RetainedPartSet toPartSet() {
       return new RetainedPartSet(
           gracePeriodMillis,
           indexValues(removals, Removal::id),
-          TreePMap.from(Maps.transformValues(partsByTable, CatalogSnapshot::groupParts)));
+          TreePMap.from(Maps.transformValues(partsByTable, CatalogSnapshot::groupParts)),
+          holds == null ? BackupHolds.EMPTY : holds.toHolds());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.skipline.catalog.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearningSettings;
@@ -68,6 +70,10 @@ public record CatalogState(
     PSortedSet<Integer> skippedNodeIds,
     Namespace namespace) {
   public static final int DEFAULT_REPLICA_COUNT = 3;
+
+  /** The table ID of a write or a part that belongs to no table. */
+  public static final long NO_TABLE_ID = 0;
+
   private static final int MAX_REPLICA_COUNT = 9;
 
   /** The range of positions, versions and IDs that one generation may use. */
@@ -309,7 +315,7 @@ public record CatalogState(
         .map(reference::findPart)
         .filter(Objects::nonNull)
         .findAny()
-        .orElse(part);
+        .orElse(requireNonNullElse(retained.holds().findPart(part.getId()), part));
   }
 
   /** Returns whether the write has committed or aborted, so that it can add no more files. */

@@ -46,9 +46,12 @@ final class LearningEditor {
     }
     int id = editor.allocateProjectionId();
     List<LearnedProjection> projections = new ArrayList<>(table.learnedProjections());
-    projections.add(
-        learned.withProjection(learned.projection().copyWith(id, "learned_" + id, true)));
+    projections.add(assignId(learned, id));
     putTable(table.withLearnedProjections(projections));
+  }
+
+  static LearnedProjection assignId(LearnedProjection learned, int id) {
+    return learned.withProjection(learned.projection().copyWith(id, "learned_" + id, true));
   }
 
   void alterProjection(SchemaChange.AlterLearnedProjection change) {

@@ -14,14 +14,16 @@ import org.jspecify.annotations.Nullable;
  *     commit in this order.
  * @param pieces the parts of a commit that is too large for one entry
  * @param outcome the result of the load to which it passed its rows. It is set at most once.
+ * @param restore null unless it restores a backup
  */
 public record PendingWrite(
     List<Long> reservedLoadNumbers,
     long turnPosition,
     List<CatalogCommand.StageParts> pieces,
-    @Nullable CommandResult outcome) {
+    @Nullable CommandResult outcome,
+    @Nullable PendingRestore restore) {
 
-  private static final PendingWrite EMPTY = new PendingWrite(List.of(), 0, List.of(), null);
+  private static final PendingWrite EMPTY = new PendingWrite(List.of(), 0, List.of(), null, null);
 
   static void reserveLoads(StateEditor editor, CatalogCommand.ReserveLoads command) {
     PendingWrite write = getOpenWrite(editor, command.writeId());
@@ -32,7 +34,8 @@ public record PendingWrite(
                 command.loadNumbers(),
                 command.isReady() ? editor.position : 0,
                 write.pieces,
-                write.outcome));
+                write.outcome,
+                write.restore));
   }
 
   static void stageParts(StateEditor editor, CatalogCommand.StageParts piece) {
@@ -49,7 +52,8 @@ public record PendingWrite(
                     .addAll(earlier)
                     .add(piece)
                     .build(),
-                write.outcome));
+                write.outcome,
+                write.restore));
   }
 
   static void setOutcomes(StateEditor editor, CatalogCommand.SetOutcomes command) {
@@ -62,7 +66,11 @@ public record PendingWrite(
             editor.pendingWrites.plus(
                 writeId,
                 new PendingWrite(
-                    write.reservedLoadNumbers, write.turnPosition, write.pieces, outcome));
+                    write.reservedLoadNumbers,
+                    write.turnPosition,
+                    write.pieces,
+                    outcome,
+                    write.restore));
       }
     }
   }
@@ -83,7 +91,13 @@ public record PendingWrite(
             pieces.stream().flatMap(piece -> piece.retainedParts().stream()).toList());
   }
 
-  private static PendingWrite getOpenWrite(StateEditor editor, long writeId) {
+  static void setRestore(StateEditor editor, long writeId, PendingRestore restore) {
+    editor.pendingWrites =
+        editor.pendingWrites.plus(
+            writeId, new PendingWrite(List.of(), 0, List.of(), null, restore));
+  }
+
+  static PendingWrite getOpenWrite(StateEditor editor, long writeId) {
     if (!editor.openWrites.containsKey(writeId)) {
       throw SqlException.of(
           SqlState.SERIALIZATION_FAILURE,
@@ -93,7 +107,7 @@ public record PendingWrite(
     return editor.pendingWrites.getOrDefault(writeId, EMPTY);
   }
 
-  private static void checkPieceCount(long writeId, int actualCount, int expectedCount) {
+  static void checkPieceCount(long writeId, int actualCount, int expectedCount) {
     if (actualCount != expectedCount) {
       throw SqlException.of(
           SqlState.SERIALIZATION_FAILURE,

@@ -16,19 +16,22 @@ import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
 /**
- * The parts that no query reads but whose files are kept. Each belongs to one removal, and none is
- * live. Repair, draining and orphan collection treat their files like live ones.
+ * The parts that no query reads but whose files are kept. Each belongs to one removal or to the
+ * running backups, and none is live. Repair, draining and orphan collection treat their files like
+ * live ones.
  *
  * @param gracePeriodMillis how long a new removal stays restorable; 0 retains nothing
  * @param removals by ID
- * @param partsByTable by table ID, then projection ID
+ * @param partsByTable those of the removals, by table ID, then projection ID
  */
 public record RetainedPartSet(
     long gracePeriodMillis,
     PSortedMap<Long, Removal> removals,
-    PSortedMap<Long, Map<Integer, PartSet>> partsByTable) {
+    PSortedMap<Long, Map<Integer, PartSet>> partsByTable,
+    BackupHolds holds) {
   static final RetainedPartSet EMPTY =
-      new RetainedPartSet(Duration.ofHours(24).toMillis(), TreePMap.empty(), TreePMap.empty());
+      new RetainedPartSet(
+          Duration.ofHours(24).toMillis(), TreePMap.empty(), TreePMap.empty(), BackupHolds.EMPTY);
 
   /** Returns the removal, or throws UNDEFINED_OBJECT. */
   public Removal getRemoval(long removalId) {
@@ -49,7 +52,8 @@ public record RetainedPartSet(
   }
 
   public @Nullable Part findPart(long tableId, PartReference reference) {
-    return reference.findPart(getPartSets(tableId));
+    Part part = reference.findPart(getPartSets(tableId));
+    return part != null ? part : holds.findPart(reference.partId());
   }
 
   /** Returns the parts of {@code removal} with their current replicas. */
@@ -63,28 +67,50 @@ public record RetainedPartSet(
     return PartSets.listParts(getPartSets(tableId));
   }
 
+  /** Returns the parts of all removals and backups. */
+  public Stream<Part> streamParts() {
+    return Stream.concat(
+        partsByTable.keySet().stream().flatMap(tableId -> listParts(tableId).stream()),
+        holds.streamParts());
+  }
+
   RetainedPartSet replaceParts(long tableId, List<Part> removed, List<Part> added) {
     Map<Integer, PartSet> parts = PartSets.replaceParts(getPartSets(tableId), removed, added);
     boolean isEmpty = parts.values().stream().allMatch(set -> set.getPartsByDay().isEmpty());
     return new RetainedPartSet(
         gracePeriodMillis,
         removals,
-        isEmpty ? partsByTable.minus(tableId) : partsByTable.minus(tableId).plus(tableId, parts));
+        isEmpty ? partsByTable.minus(tableId) : partsByTable.minus(tableId).plus(tableId, parts),
+        holds);
   }
 
   RetainedPartSet putRemoval(Removal removal) {
     return new RetainedPartSet(
-        gracePeriodMillis, removals.minus(removal.id()).plus(removal.id(), removal), partsByTable);
+        gracePeriodMillis,
+        removals.minus(removal.id()).plus(removal.id(), removal),
+        partsByTable,
+        holds);
   }
 
   /** Returns this set without {@code removal} and its parts. */
   RetainedPartSet deleteRemoval(Removal removal) {
-    return new RetainedPartSet(gracePeriodMillis, removals.minus(removal.id()), partsByTable)
+    return new RetainedPartSet(gracePeriodMillis, removals.minus(removal.id()), partsByTable, holds)
         .replaceParts(removal.schema().id(), listParts(removal), List.of());
   }
 
   RetainedPartSet withGracePeriod(long millis) {
-    return new RetainedPartSet(millis, removals, partsByTable);
+    return new RetainedPartSet(millis, removals, partsByTable, holds);
+  }
+
+  RetainedPartSet withHolds(BackupHolds changed) {
+    return new RetainedPartSet(gracePeriodMillis, removals, partsByTable, changed);
+  }
+
+  /** Replaces a retained part with one that has other replicas. */
+  RetainedPartSet updatePart(long tableId, Part part) {
+    return holds.findPart(part.getId()) != null
+        ? withHolds(holds.updatePart(part))
+        : replaceParts(tableId, List.of(part), List.of(part));
   }
 
   private Map<Integer, PartSet> getPartSets(long tableId) {

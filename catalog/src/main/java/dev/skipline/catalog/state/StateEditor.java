@@ -84,15 +84,19 @@ final class StateEditor {
     openWrites = previous.openWrites();
     pendingWrites = previous.pendingWrites();
     recovery = previous.recovery();
+    copyContents(previous);
+  }
 
-    tables = previous.tables();
-    users = previous.users();
-    loads = previous.loads();
-    retained = previous.retained();
-    rowRevisions = previous.rowRevisions();
-    learning = previous.learning();
-    workloads = previous.workloads();
-    namespace = previous.namespace();
+  /** Copies all that a backup has: everything but the cluster's identity, nodes and writes. */
+  void copyContents(CatalogState source) {
+    tables = source.tables();
+    users = source.users();
+    loads = source.loads();
+    retained = source.retained();
+    rowRevisions = source.rowRevisions();
+    learning = source.learning();
+    workloads = source.workloads();
+    namespace = source.namespace();
   }
 
   /** Returns the value of the command's result, or throws its rejection. */
@@ -128,6 +132,11 @@ final class StateEditor {
       case CatalogCommand.PublishCommit command ->
           value = new CommitEditor(this, PendingWrite.assembleCommit(this, command)).applyCommit();
       case Commit commit -> value = new CommitEditor(this, commit).applyCommit();
+      case CatalogCommand.HoldParts command -> BackupHolds.setHold(this, command);
+      case CatalogCommand.BeginRestore command -> value = RestoreEditor.beginRestore(this, command);
+      case CatalogCommand.StageRestore command -> RestoreEditor.stagePiece(this, command);
+      case CatalogCommand.PublishRestore command ->
+          value = RestoreEditor.publishRestore(this, command);
       case CatalogCommand.AgeRemovals command -> new RemovalEditor(this).ageRemovals(command);
       case CatalogCommand.SetRecoveryInfo(var changed) -> setRecoveryInfo(changed);
       case CatalogCommand.SetReplicaCount(int count) -> {
@@ -154,7 +163,7 @@ final class StateEditor {
     return value;
   }
 
-  private long beginWrite(long tableId) {
+  long beginWrite(long tableId) {
     openWrites = openWrites.plus(nextId, tableId);
     return nextId++;
   }
@@ -174,13 +183,17 @@ final class StateEditor {
    */
   long allocateId() {
     int index = allocatedIdCount++;
-    return reservation == null ? nextId++ : reservation.firstId() + index;
+    return reservation == null
+        ? nextId++
+        : RestoreEditor.checkIdIsFree(this, reservation.firstId() + index);
   }
 
   /** Like {@link #allocateId}, for a projection. */
   int allocateProjectionId() {
     int index = allocatedProjectionIdCount++;
-    return reservation == null ? nextProjectionId++ : reservation.firstProjectionId() + index;
+    return reservation == null
+        ? nextProjectionId++
+        : RestoreEditor.checkProjectionIdIsFree(this, reservation.firstProjectionId() + index);
   }
 
   private long abortProjection(CatalogCommand.AbortProjection command) {
@@ -251,7 +264,7 @@ final class StateEditor {
   void updatePart(long tableId, Part part) {
     List<Part> parts = List.of(part);
     if (retained.findPart(tableId, PartReference.of(part)) != null) {
-      retained = retained.replaceParts(tableId, parts, parts);
+      retained = retained.updatePart(tableId, part);
     } else {
       Table table = getTable(tableId);
       putTable(table.withParts(PartSets.replaceParts(table.partsByProjection(), parts, parts)));
@@ -292,8 +305,17 @@ final class StateEditor {
     }
   }
 
+  /** Tombstones the files of {@code part}, once the running backups that may need it have ended. */
   void releasePart(Part part) {
-    for (StoredFile file : CatalogState.listFiles(part)) {
+    releaseUnlessHeld(new BackupHolds.HeldPart(part, nextId));
+  }
+
+  void releaseUnlessHeld(BackupHolds.HeldPart held) {
+    if (retained.holds().isNeeded(held)) {
+      retained = retained.withHolds(retained.holds().putPart(held));
+      return;
+    }
+    for (StoredFile file : CatalogState.listFiles(held.part())) {
       file.replicas().forEach(nodeId -> releaseReplica(file, nodeId));
     }
   }
@@ -323,6 +345,7 @@ final class StateEditor {
   }
 
   private void applyFileChanges() {
+    BackupHolds.endClosedHolds(this);
 
     byteChanges.forEach((nodeId, bytes) -> updateNodeFiles(nodeId, files -> files.addBytes(bytes)));
     tombstonedFiles.forEach((nodeId, fileIds) ->
@@ -347,7 +370,7 @@ final class StateEditor {
     return buildState(position, previous.recentResults().addResult(result));
   }
 
-  private CatalogState buildState(long statePosition, RecentResults results) {
+  CatalogState buildState(long statePosition, RecentResults results) {
     return new CatalogState(
         statePosition,
         clusterId,

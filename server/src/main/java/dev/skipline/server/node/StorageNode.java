@@ -1,5 +1,6 @@
 package dev.skipline.server.node;
 
+import dev.skipline.backup.transfer.BackupService;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.worker.LoadWorker;
@@ -40,6 +41,7 @@ public final class StorageNode implements AutoCloseable {
 
     loadWorker = new LoadWorker(config.address(), store, client, server);
     PartFiles.registerHandlers(server, store);
+    BackupService.registerHandlers(server, client, store);
     membership = new StorageMembership(config, server, client, store);
     reads =
         new ReadService(

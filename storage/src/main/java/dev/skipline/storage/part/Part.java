@@ -117,6 +117,11 @@ public record Part(
     return loadNumbers;
   }
 
+  public Part withProjectionId(int id) {
+    return new Part(
+        id, day, minTime, maxTime, rowCount, chunkCount, loadNumbers, manifest, segments, buckets);
+  }
+
   public FileId getId() {
     return manifest.id();
   }

@@ -87,7 +87,7 @@ final class FileVerifier {
   }
 
   /** Falls back to buffered reads only in a directory where direct I/O has never worked. */
-  private static FileChannel openUncached(Path path) throws IOException {
+  static FileChannel openUncached(Path path) throws IOException {
     Path directory = path.resolveSibling("");
     if (DIRECT_IO_DIRECTORIES.contains(directory) || supportsDirectIo(path)) {
       DIRECT_IO_DIRECTORIES.add(directory);

@@ -1,0 +1,253 @@
+package dev.skipline.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skipline.backup.store.ObjectStore;
+import dev.skipline.catalog.files.LocalFile;
+import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.part.FileId;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backups in one store.
+ *
+ * <pre>
+ * backups/format          the version of this layout, in decimal
+ * backups/NAME.summary    a {@link BackupSummary}, written first
+ * backups/NAME.catalog    the {@link BackupContents}, written last: the backup is then complete
+ * files/INCARNATION/XX/WRITE-INDEX.CHECKSUM.FINGERPRINT    a stored file, shared by backups
+ * locks/...               see {@link RepositoryLock}
+ * </pre>
+ *
+ * A file's key holds its whole identity, so a listing tells a backup what it need not copy.
+ */
+public final class BackupRepository {
+  static final String FILES = "files/";
+
+  /** Also matches the temporary file of an interrupted write to a directory. */
+  static final Pattern FILE_KEY =
+      Pattern.compile(
+          "files/[^/]+/\\p{XDigit}{2}/(\\d+)-(-?\\d+)\\.(\\p{XDigit}{8})\\.(\\p{XDigit}{8})(\\..+\\.tmp)?");
+
+  private static final String BACKUPS = "backups/";
+  private static final String FORMAT_KEY = BACKUPS + "format";
+
+  /** Increment it if an earlier release could misread a backup, or expire a file that one needs. */
+  private static final String FORMAT_VERSION = "1";
+
+  private static final Pattern BACKUP_KEY =
+      Pattern.compile("backups/(\\d{8}T\\d{6}Z-\\d{1,18})\\.(summary|catalog)");
+
+  /** The state of a backup. Only a verification reads the files of a complete one. */
+  public enum State {
+    COMPLETE,
+    RUNNING,
+    INTERRUPTED
+  }
+
+  /**
+   * A listed backup.
+   *
+   * @param summary null if it is damaged
+   */
+  public record Listing(String name, State state, @Nullable BackupSummary summary) {}
+
+  private final ObjectStore store;
+
+  private final boolean hasFormatObject;
+
+  /** Throws if a later release has written to {@code store} in another format. */
+  public BackupRepository(ObjectStore store) throws IOException {
+    this.store = store;
+    String version = findFormatVersion(store);
+    hasFormatObject = version != null;
+    if (version != null && !version.equals(FORMAT_VERSION)) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s has version \"%.20s\"; this release reads version %s",
+          FORMAT_KEY,
+          version,
+          FORMAT_VERSION);
+    }
+  }
+
+  private static @Nullable String findFormatVersion(ObjectStore store) throws IOException {
+    try {
+      return new String(store.readObject(FORMAT_KEY), UTF_8).strip();
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  /** Keeps deletions out of a location that no backup was written to. */
+  void checkInitialized() {
+    checkArgument(hasFormatObject, "the location has no backups: %s is missing", FORMAT_KEY);
+  }
+
+  /** Prepares the location for a backup, unless those of another cluster would compete with it. */
+  void initializeFor(String clusterId) throws IOException {
+    for (Listing backup : listBackups()) {
+      checkArgument(
+          backup.summary == null || backup.summary.clusterId().equals(clusterId),
+          "the location has backup %s of another cluster; give each cluster its own location",
+          backup.name);
+    }
+    if (!hasFormatObject) {
+      store.writeObject(FORMAT_KEY, (FORMAT_VERSION + "\n").getBytes(UTF_8));
+    }
+  }
+
+  ObjectStore getStore() {
+    return store;
+  }
+
+  /** Returns all backups, oldest first. */
+  public List<Listing> listBackups() throws IOException {
+    return listBackups(RepositoryLock.listHolders(store, Instant.now()));
+  }
+
+  List<Listing> listBackups(Set<String> lockHolders) throws IOException {
+    // By write ID, since the clocks of the commands' hosts may differ.
+    Set<String> names =
+        new TreeSet<>(
+            Comparator.<String>comparingLong(
+                    name -> Long.parseLong(name.substring(name.indexOf('-') + 1)))
+                .thenComparing(Comparator.naturalOrder()));
+    Set<String> keys = new HashSet<>();
+    for (ObjectStore.Entry entry : store.listObjects(BACKUPS)) {
+      Matcher matcher = BACKUP_KEY.matcher(entry.key());
+      if (matcher.matches()) {
+        names.add(matcher.group(1));
+        keys.add(entry.key());
+      }
+    }
+    List<Listing> listings = new ArrayList<>();
+    for (String name : names) {
+      BackupSummary summary = findSummary(name);
+      State state =
+          keys.contains(getCatalogKey(name))
+              ? State.COMPLETE
+              : lockHolders.contains(name) ? State.RUNNING : State.INTERRUPTED;
+      listings.add(new Listing(name, state, summary));
+    }
+    return listings;
+  }
+
+  /** Returns the complete backup {@code name}, or the newest complete one if that is null. */
+  public Listing selectBackup(@Nullable String name) throws IOException {
+    List<Listing> matches =
+        listBackups().stream()
+            .filter(
+                backup -> name == null ? backup.state == State.COMPLETE : backup.name.equals(name))
+            .toList();
+    checkArgument(
+        !matches.isEmpty(),
+        "the location has no %s",
+        name == null ? "complete backup" : "backup " + name);
+    checkArgument(
+        matches.getLast().state == State.COMPLETE,
+        "backup %s is incomplete: it is running or was interrupted",
+        name);
+    return matches.getLast();
+  }
+
+  /** Throws DATA_CORRUPTED if the catalog is damaged. */
+  public BackupContents readContents(String name) throws IOException {
+    try {
+      return CatalogCodec.decodeRecord(BackupContents.class, store.readObject(getCatalogKey(name)));
+    } catch (SqlException failure) {
+      throw new SqlException(
+          failure.getState(),
+          "backup %s is unreadable: %s: %s"
+              .formatted(name, getCatalogKey(name), failure.getMessage()));
+    }
+  }
+
+  private @Nullable BackupSummary findSummary(String name) throws IOException {
+    try {
+      return CatalogCodec.decodeRecord(BackupSummary.class, store.readObject(getSummaryKey(name)));
+    } catch (NoSuchFileException | SqlException _) {
+      try {
+        return readContents(name).summary();
+      } catch (NoSuchFileException | SqlException _) {
+        return null;
+      }
+    }
+  }
+
+  /** Returns the files of a catalog incarnation, with the lengths of their objects. */
+  Map<FileId, List<LocalFile>> listFiles(String incarnationId) throws IOException {
+    Map<FileId, List<LocalFile>> files = new HashMap<>();
+    for (ObjectStore.Entry entry : store.listObjects(FILES + incarnationId + "/")) {
+      Matcher key = FILE_KEY.matcher(entry.key());
+      if (key.matches() && key.group(5) == null) {
+        FileId id = new FileId(Long.parseLong(key.group(1)), Integer.parseInt(key.group(2)));
+        int checksum = HexFormat.fromHexDigits(key.group(3));
+        int fingerprint = HexFormat.fromHexDigits(key.group(4));
+        files
+            .computeIfAbsent(id, _ -> new ArrayList<>(1))
+            .add(new LocalFile(id, entry.byteCount(), checksum, fingerprint));
+      }
+    }
+    return files;
+  }
+
+  /**
+   * Throws DATA_CORRUPTED if one of the backup's {@code files} is missing or has another length.
+   */
+  void checkFilesExist(BackupSummary summary, List<LocalFile> files) throws IOException {
+    List<LocalFile> missing = listMissingFiles(summary.incarnationId(), files);
+    if (!missing.isEmpty()) {
+      throw SqlException.of(
+          SqlState.DATA_CORRUPTED,
+          "backup %s is damaged: %d files are missing or truncated, such as %s",
+          summary.name(),
+          missing.size(),
+          getFileKey(summary.incarnationId(), missing.getFirst()));
+    }
+  }
+
+  /** Returns those of {@code files} whose object is missing or has another length. */
+  List<LocalFile> listMissingFiles(String incarnationId, List<LocalFile> files) throws IOException {
+    Map<FileId, List<LocalFile>> stored = listFiles(incarnationId);
+    return files.stream()
+        .filter(file -> !stored.getOrDefault(file.id(), List.of()).contains(file))
+        .toList();
+  }
+
+  static String getFileKey(String incarnationId, LocalFile file) {
+    HexFormat hex = HexFormat.of();
+    return "%s%s/%s/%s.%s"
+        .formatted(
+            FILES,
+            incarnationId,
+            hex.toHexDigits((byte) file.id().writeId()),
+            file.getFileName(),
+            hex.toHexDigits(file.fingerprint()));
+  }
+
+  static String getSummaryKey(String name) {
+    return BACKUPS + name + ".summary";
+  }
+
+  static String getCatalogKey(String name) {
+    return BACKUPS + name + ".catalog";
+  }
+}

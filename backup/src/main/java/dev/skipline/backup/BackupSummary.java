@@ -1,0 +1,19 @@
+package dev.skipline.backup;
+
+/**
+ * What a listing shows of a backup.
+ *
+ * @param name the time at which it began and the ID of its write, which orders a cluster's backups
+ * @param incarnationId of the catalog, within which file IDs are unique
+ * @param byteCount of all its files, those that it shares with other backups included
+ */
+public record BackupSummary(
+    String name,
+    String clusterId,
+    String incarnationId,
+    long timeMillis,
+    long loadVersion,
+    int tableCount,
+    long rowCount,
+    int fileCount,
+    long byteCount) {}

@@ -1,0 +1,108 @@
+package dev.skipline.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.backup.store.ObjectStore;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps an expiration from deleting the files that a running backup has found in the store. Each
+ * writes and renews {@code locks/NAME}, and only then lists the other locks, so at least one sees
+ * the other. Ages are measured on the store's clock.
+ */
+final class RepositoryLock implements AutoCloseable {
+  static final String EXPIRATION_PREFIX = "expire-";
+  static final String PROBE_PREFIX = "locks/probe-";
+  private static final String LOCKS = "locks/";
+
+  private final ObjectStore store;
+  private final String name;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Thread renewer;
+  private volatile long renewedNanos = System.nanoTime();
+  private volatile boolean hasLapsed;
+
+  RepositoryLock(ObjectStore store, String name) throws IOException {
+    this.store = store;
+    this.name = name;
+    writeLock();
+    renewer = Thread.ofVirtual().name("backup-lock").start(this::renewLock);
+  }
+
+  /** Returns the names of the locks that are valid at {@code now}. */
+  static Set<String> listHolders(ObjectStore store, Instant now) throws IOException {
+    return store.listObjects(LOCKS).stream()
+        .filter(entry -> entry.modificationTime().plus(BackupPolicy.LOCK_TIMEOUT).isAfter(now))
+        .map(entry -> entry.key().substring(LOCKS.length()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the names of all valid locks, this one included. */
+  Set<String> listHolders() throws IOException {
+    return listHolders(store, readTime());
+  }
+
+  /** Deletes the locks that are no longer valid, and those in {@code names}. */
+  void deleteLocks(Set<String> names) throws IOException {
+    Instant oldestTime = readTime().minus(BackupPolicy.LOCK_TIMEOUT);
+    for (ObjectStore.Entry entry : store.listObjects(LOCKS)) {
+      if (entry.modificationTime().isBefore(oldestTime)
+          || names.contains(entry.key().substring(LOCKS.length()))) {
+        store.deleteObject(entry.key());
+      }
+    }
+  }
+
+  /** Throws if others may have ignored this lock at any time. */
+  void checkValid() throws IOException {
+    if (hasLapsed || isOverdue()) {
+      throw new IOException("the lock " + LOCKS + name + " was not renewed in time; run it again");
+    }
+  }
+
+  private boolean isOverdue() {
+    return System.nanoTime() - renewedNanos > BackupPolicy.LOCK_TIMEOUT.toNanos() / 2;
+  }
+
+  private Instant readTime() throws IOException {
+    return store.listObjects(LOCKS).stream()
+        .filter(entry -> entry.key().equals(LOCKS + name))
+        .findAny()
+        .orElseThrow(() -> new IOException("the lock " + LOCKS + name + " was deleted"))
+        .modificationTime();
+  }
+
+  private void writeLock() throws IOException {
+    long startNanos = System.nanoTime();
+    store.writeObject(LOCKS + name, name.getBytes(UTF_8));
+    hasLapsed = hasLapsed || isOverdue();
+    renewedNanos = startNanos;
+  }
+
+  private void renewLock() {
+    try {
+      while (!closed.await(BackupPolicy.LOCK_RENEWAL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+        try {
+          writeLock();
+        } catch (IOException _) {
+          // The next renewal may succeed, and checkValid fails if none does.
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed.countDown();
+    Uninterruptibles.joinUninterruptibly(renewer);
+    store.deleteObject(LOCKS + name);
+  }
+}

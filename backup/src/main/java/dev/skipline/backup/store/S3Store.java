@@ -1,0 +1,147 @@
+package dev.skipline.backup.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Throwables;
+import dev.skipline.backup.store.StoreLocation.S3Access;
+import dev.skipline.core.error.SqlException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Objects below a prefix of an S3-compatible bucket. No message of it has a credential. */
+final class S3Store implements ObjectStore {
+  static final String SCHEME = "s3://";
+  private static final Pattern URL_FORMAT = Pattern.compile("s3://([\\w.-]+)(?:/(.*?)/*)?");
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(60);
+
+  private final String bucket;
+
+  /** Empty, or with a final slash. */
+  private final String prefix;
+
+  private final S3Client client;
+
+  S3Store(String url, Supplier<S3Access> getAccess) {
+    Matcher matcher = URL_FORMAT.matcher(url);
+    checkArgument(matcher.matches(), "an S3 URL must have the form s3://bucket/prefix");
+    bucket = matcher.group(1);
+    String path = requireNonNullElse(matcher.group(2), "");
+    prefix = path.isEmpty() ? "" : path + "/";
+    S3Access access = getAccess.get();
+    client =
+        S3Client.builder()
+            .endpointOverride(URI.create(access.endpoint()))
+            .forcePathStyle(true)
+            // The mode "auto" of the environment would ask the instance metadata service.
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(Region.of(access.region()))
+            .credentialsProvider(() -> createCredentials(getAccess.get()))
+            // Many compatible servers lack these checksums, and stored files have their own.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .socketTimeout(SOCKET_TIMEOUT))
+            .build();
+  }
+
+  @Override
+  public void putObject(String key, long byteCount, Supplier<InputStream> openContent)
+      throws IOException {
+    RequestBody body =
+        RequestBody.fromContentProvider(openContent::get, byteCount, "application/octet-stream");
+    callServer(
+        key, () -> client.putObject(request -> request.bucket(bucket).key(prefix + key), body));
+  }
+
+  @Override
+  public InputStream openObject(String key) throws IOException {
+    return callServer(
+        key, () -> client.getObject(request -> request.bucket(bucket).key(prefix + key)));
+  }
+
+  @Override
+  public List<Entry> listObjects(String directoryKey) throws IOException {
+    return callServer(
+        directoryKey,
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(prefix + directoryKey))
+                .contents()
+                .stream()
+                .filter(object -> !object.key().endsWith("/"))
+                .map(object ->
+                    new Entry(
+                        object.key().substring(prefix.length()),
+                        object.size(),
+                        object.lastModified()))
+                .toList());
+  }
+
+  @Override
+  public void deleteObject(String key) throws IOException {
+    callServer(key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+  }
+
+  private String getUrl(String key) {
+    return SCHEME + bucket + "/" + prefix + key;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private <T> T callServer(String key, Supplier<T> call) throws IOException {
+    try {
+      return call.get();
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchFileException(getUrl(key));
+    } catch (S3Exception failure) {
+      // The server's own message may quote the access key.
+      throw new IOException(
+          "%s: the server answered with status %d (%s)"
+              .formatted(
+                  getUrl(key),
+                  failure.statusCode(),
+                  requireNonNullElse(failure.awsErrorDetails().errorCode(), "no error code")));
+    } catch (SdkException | UncheckedIOException failure) {
+      if (Throwables.getRootCause(failure) instanceof SqlException contentFailure) {
+        throw contentFailure;
+      }
+      throw new IOException(getUrl(key) + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  private static AwsCredentials createCredentials(S3Access access) {
+    return access.sessionToken() == null
+        ? AwsBasicCredentials.create(access.accessKeyId(), access.secretAccessKey())
+        : AwsSessionCredentials.create(
+            access.accessKeyId(), access.secretAccessKey(), access.sessionToken());
+  }
+}

@@ -1,0 +1,105 @@
+package dev.skipline.backup.transfer;
+
+import dev.skipline.backup.store.ObjectStore;
+import dev.skipline.catalog.files.FileProtocol;
+import dev.skipline.catalog.files.LocalFile;
+import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.RpcClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** The transfers of one file, which a storage node runs, or a command in its stead. */
+public final class FileTransfers {
+  static final Duration PIECE_TIMEOUT = Duration.ofSeconds(60);
+
+  private interface PieceSink {
+    void writePiece(long offset, byte[] content);
+  }
+
+  private FileTransfers() {}
+
+  static void uploadFile(
+      ObjectStore store, String key, LocalFile file, VerifyingStream.PieceSource source)
+      throws IOException {
+    store.putObject(
+        key, file.byteCount(), () -> new VerifyingStream(file, "file " + file.id(), source));
+  }
+
+  /** Throws DATA_CORRUPTED if the object is missing or damaged. */
+  public static void verifyObject(ObjectStore store, String key, LocalFile file)
+      throws IOException {
+    readObject(store, key, file, (_, _) -> {});
+  }
+
+  /** Reads the object once for all targets; see {@link #verifyObject}. */
+  static DownloadResult downloadFile(
+      ObjectStore store,
+      String key,
+      LocalFile file,
+      List<StorageNodeInfo> targets,
+      boolean isBackground,
+      RpcClient rpc)
+      throws IOException {
+    UUID uploadId = UUID.randomUUID();
+    Map<Integer, String> failuresByNode = new HashMap<>();
+    readObject(
+        store,
+        key,
+        file,
+        (offset, content) -> {
+          Map<Integer, CompletableFuture<Empty>> calls = new HashMap<>();
+          for (StorageNodeInfo target : targets) {
+            if (!failuresByNode.containsKey(target.id())) {
+              var request =
+                  new FileProtocol.WriteRequest(
+                      target.id(), uploadId, file, offset, content, isBackground);
+              calls.put(
+                  target.id(),
+                  rpc.call(target.address(), FileProtocol.WRITE, request, PIECE_TIMEOUT));
+            }
+          }
+          calls.forEach((nodeId, call) -> {
+            try {
+              var _ = SqlException.joinFuture(call);
+            } catch (SqlException failure) {
+              failuresByNode.put(nodeId, failure.getMessage());
+            }
+          });
+        });
+    return new DownloadResult(failuresByNode);
+  }
+
+  private static void readObject(ObjectStore store, String key, LocalFile file, PieceSink sink)
+      throws IOException {
+    try (InputStream input = store.openObject(key)) {
+      VerifyingStream content =
+          new VerifyingStream(file, key, offset -> readPiece(input, key, file, offset));
+      for (long offset = 0; offset < file.byteCount(); offset += BackupProtocol.PIECE_BYTES) {
+        sink.writePiece(offset, content.readPiece());
+      }
+    } catch (NoSuchFileException _) {
+      throw SqlException.of(SqlState.DATA_CORRUPTED, "%s is missing", key);
+    }
+  }
+
+  /** A broken connection can look like the end, and listings find the objects that are short. */
+  private static byte[] readPiece(InputStream input, String key, LocalFile file, long offset)
+      throws IOException {
+    int length = (int) Math.min(BackupProtocol.PIECE_BYTES, file.byteCount() - offset);
+    byte[] content = new byte[length];
+    if (input.readNBytes(content, 0, length) < length) {
+      throw new IOException(key + " ended before its " + file.byteCount() + " bytes");
+    }
+    return content;
+  }
+}

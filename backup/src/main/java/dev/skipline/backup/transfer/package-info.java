@@ -1,0 +1,2 @@
+/** Moves stored files between storage nodes and an object store. */
+package dev.skipline.backup.transfer;
