@@ -273,7 +273,7 @@ class BackupTest {
    * later. Returns the files that only the running backup keeps on one node.
    */
   private static Set<Path> replaceAllFiles() throws Exception {
-    String liveFilesQuery = "SELECT file_id FROM system.segments";
+    String liveFilesQuery = "SELECT segment_id FROM system.segments";
     List<String> fileIds = cluster.queryRows(liveFilesQuery);
     cluster.executeSql("ALTER TABLE calls DROP LOAD 'hour-25'");
     for (int hour : List.of(2, 50, 74)) {
