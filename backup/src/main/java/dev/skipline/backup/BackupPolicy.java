@@ -5,7 +5,7 @@ import java.time.Duration;
 /** The tuning constants of backups and restores. */
 final class BackupPolicy {
   /** The files that each storage node transfers at once. */
-  static final int FILES_PER_NODE = 3;
+  static final int FILES_PER_NODE = 4;
 
   /** The objects that a command itself reads or deletes at once. */
   static final int OBJECTS_PER_COMMAND = 16;

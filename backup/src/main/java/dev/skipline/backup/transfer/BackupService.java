@@ -11,13 +11,16 @@ import dev.skipline.backup.store.StoreSource;
 import dev.skipline.backup.transfer.BackupProtocol.Piece;
 import dev.skipline.backup.transfer.BackupProtocol.ProbeRequest;
 import dev.skipline.backup.transfer.BackupProtocol.ProbeResult;
+import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.worker.store.BackgroundReader;
+import dev.skipline.worker.store.FileService;
 import dev.skipline.worker.store.FileStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link BackupProtocol} on a storage node. */
 public final class BackupService {
@@ -26,7 +29,8 @@ public final class BackupService {
 
   private BackupService() {}
 
-  public static void registerHandlers(RpcServer server, RpcClient client, FileStore files) {
+  public static void registerHandlers(
+      RpcServer server, RpcClient client, FileStore files, FileService fileService) {
     LoadingCache<StoreLocation, ObjectStore> stores =
         Caffeine.newBuilder()
             .expireAfterAccess(STORE_IDLE_TIMEOUT)
@@ -65,7 +69,20 @@ public final class BackupService {
                 request.file(),
                 request.targets(),
                 request.isBackground(),
-                client));
+                (target, write) ->
+                    files.belongsToNode(target.id())
+                        ? writeLocally(fileService, write)
+                        : FileTransfers.sendPiece(client, target, write)));
+  }
+
+  /** Spares the node's own replica the encryption and the copies of a call. */
+  private static CompletableFuture<Empty> writeLocally(
+      FileService service, FileProtocol.WriteRequest request) {
+    try {
+      return CompletableFuture.completedFuture(service.writePiece(request));
+    } catch (IOException | RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
   }
 
   private static ProbeResult probeStore(ObjectStore store, ProbeRequest request) {

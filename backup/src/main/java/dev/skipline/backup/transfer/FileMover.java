@@ -125,8 +125,14 @@ public final class FileMover {
               source.resolveLocation(), key, file, targets, isBackground);
       return callNode(node, BackupProtocol.DOWNLOAD, request, file.byteCount());
     }
-    return relayTransfer(
-        () -> FileTransfers.downloadFile(store, key, file, targets, isBackground, rpc));
+    return relayTransfer(() ->
+        FileTransfers.downloadFile(
+            store,
+            key,
+            file,
+            targets,
+            isBackground,
+            (target, write) -> FileTransfers.sendPiece(rpc, target, write)));
   }
 
   public boolean isLive(StorageNodeInfo node) {

@@ -26,7 +26,16 @@ public final class FileTransfers {
     void writePiece(long offset, byte[] content);
   }
 
+  interface ReplicaWriter {
+    CompletableFuture<Empty> writePiece(StorageNodeInfo target, FileProtocol.WriteRequest request);
+  }
+
   private FileTransfers() {}
+
+  static CompletableFuture<Empty> sendPiece(
+      RpcClient rpc, StorageNodeInfo target, FileProtocol.WriteRequest request) {
+    return rpc.call(target.address(), FileProtocol.WRITE, request, PIECE_TIMEOUT);
+  }
 
   static void uploadFile(
       ObjectStore store, String key, LocalFile file, VerifyingStream.PieceSource source)
@@ -48,7 +57,7 @@ public final class FileTransfers {
       LocalFile file,
       List<StorageNodeInfo> targets,
       boolean isBackground,
-      RpcClient rpc)
+      ReplicaWriter writer)
       throws IOException {
     UUID uploadId = UUID.randomUUID();
     Map<Integer, String> failuresByNode = new HashMap<>();
@@ -63,9 +72,7 @@ public final class FileTransfers {
               var request =
                   new FileProtocol.WriteRequest(
                       target.id(), uploadId, file, offset, content, isBackground);
-              calls.put(
-                  target.id(),
-                  rpc.call(target.address(), FileProtocol.WRITE, request, PIECE_TIMEOUT));
+              calls.put(target.id(), writer.writePiece(target, request));
             }
           }
           calls.forEach((nodeId, call) -> {

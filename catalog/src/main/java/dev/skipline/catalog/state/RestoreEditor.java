@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.primitives.Bytes;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.User;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
@@ -116,9 +117,18 @@ public final class RestoreEditor {
     return editor.loadVersion;
   }
 
-  /** The operator knows the new cluster's password, and may not know the one in the backup. */
+  /**
+   * The operator knows the new cluster's password, and may not know the one in the backup. A user
+   * of the same name without ADMIN stays, since those who can act as it must not gain that
+   * privilege.
+   */
   private static void keepAdministrator(StateEditor editor) {
-    editor.users = editor.users.plusAll(editor.previous.users());
+    for (User administrator : editor.previous.users().values()) {
+      User restored = editor.users.getOrDefault(administrator.name(), administrator);
+      if (restored.hasPrivilege(User.Privilege.ADMIN)) {
+        editor.users = editor.users.plus(administrator.name(), administrator);
+      }
+    }
   }
 
   private static void addTables(StateEditor editor, CatalogState backup) {

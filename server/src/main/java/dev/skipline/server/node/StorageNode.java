@@ -37,11 +37,12 @@ public final class StorageNode implements AutoCloseable {
     store.getDrive().startProbes();
     warmUp = new ScanWarmUp(config.dataDirectory(), warmUpLimit);
     scrubber = new Scrubber(store);
-    FileService.registerHandlers(server, store, scrubber, new FileClient(client));
+    FileService fileService =
+        FileService.registerHandlers(server, store, scrubber, new FileClient(client));
 
     loadWorker = new LoadWorker(config.address(), store, client, server);
     PartFiles.registerHandlers(server, store);
-    BackupService.registerHandlers(server, client, store);
+    BackupService.registerHandlers(server, client, store, fileService);
     membership = new StorageMembership(config, server, client, store);
     reads =
         new ReadService(

@@ -52,7 +52,7 @@ public final class FileService {
             .build();
   }
 
-  public static void registerHandlers(
+  public static FileService registerHandlers(
       RpcServer server, FileStore store, Scrubber scrubber, FileClient client) {
     FileService service = new FileService(store, scrubber);
     server.registerBlocking(FileProtocol.WRITE, service::writePiece);
@@ -65,6 +65,7 @@ public final class FileService {
           scrubber.suspectFile(id);
           return Empty.INSTANCE;
         });
+    return service;
   }
 
   private CompletableFuture<Empty> answerPing() {
@@ -73,7 +74,8 @@ public final class FileService {
         : CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
-  private Empty writePiece(WriteRequest request) throws IOException {
+  /** Serves {@link FileProtocol#WRITE}, also for a sender in this process. */
+  public Empty writePiece(WriteRequest request) throws IOException {
     store.checkNodeId(request.nodeId());
     try (var _ = store.getDrive().getWriteGate().acquirePermit()) {
       appendToUpload(request);
