@@ -112,9 +112,10 @@ public final class BackupJob {
 
   private Result writeBackup() throws IOException, InterruptedException {
     try (RepositoryLock lock = new RepositoryLock(store, summary.name())) {
-      awaitExpirations(lock);
+      // An expiration either lists this summary and is refused, or is awaited.
       store.writeObject(
           BackupRepository.getSummaryKey(summary.name()), CatalogCodec.encodeRecord(summary));
+      awaitExpirations(lock);
       findStoredFiles();
       List<StoredFile> missing =
           files.values().stream().filter(file -> !storedFiles.containsKey(file.id())).toList();

@@ -58,7 +58,8 @@ public final class ExpirationJob {
       }
       lock.deleteLocks(Set.copyOf(selection.names()));
 
-      // A backup that was taken for interrupted may have been completed; see BackupJob.
+      // A backup that was taken for interrupted may have been completed; see BackupJob. One that
+      // has begun since waits for this job.
       List<Listing> added = new ArrayList<>(repository.listBackups(lock.listHolders()));
       added.removeAll(kept);
       addFileKeys(repository, added, namedKeys);
@@ -85,7 +86,6 @@ public final class ExpirationJob {
   private static void addFileKeys(
       BackupRepository repository, List<Listing> backups, Set<String> keys) throws IOException {
     for (Listing backup : backups) {
-      checkNotRunning(backup);
       if (backup.state() == State.COMPLETE) {
         BackupContents contents = repository.readContents(backup.name());
         String incarnationId = contents.summary().incarnationId();

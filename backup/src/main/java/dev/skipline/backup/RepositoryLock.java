@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps an expiration from deleting the files that a running backup has found in the store. Each
- * writes and renews {@code locks/NAME}, and only then lists the other locks, so at least one sees
- * the other. Ages are measured on the store's clock.
+ * writes and renews {@code locks/NAME}, a backup also its summary, and only then looks for the
+ * other, so at least one sees the other. Ages are measured on the store's clock.
  */
 final class RepositoryLock implements AutoCloseable {
   static final String EXPIRATION_PREFIX = "expire-";

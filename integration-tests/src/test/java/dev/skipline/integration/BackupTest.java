@@ -12,6 +12,7 @@ import dev.skipline.backup.BackupJob;
 import dev.skipline.backup.BackupListener;
 import dev.skipline.backup.BackupRepository;
 import dev.skipline.backup.ClusterAccess;
+import dev.skipline.backup.ExpirationJob;
 import dev.skipline.backup.RestoreJob;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.backup.store.StoreSource;
@@ -234,7 +235,10 @@ class BackupTest {
       FutureTask<CommandResult> create =
           new FutureTask<>(() -> s3.runSkipline(addTarget(cluster, "backup", "create", location)));
       Thread.startVirtualThread(create);
-      await().atMost(TIMEOUT).until(() -> store.listObjects("locks/").size() == 2);
+      await().atMost(TIMEOUT).until(() -> !new BackupRepository(store).listBackups().isEmpty());
+      var selection = new ExpirationJob.Selection(List.of(), 1, null);
+      assertThatThrownBy(() -> ExpirationJob.expireBackups(new BackupRepository(store), selection))
+          .hasMessageContaining("is running");
       Set<Path> heldFiles = replaceAllFiles();
       cluster.killNodes("storage-3");
       store.deleteObject("locks/expire-test");

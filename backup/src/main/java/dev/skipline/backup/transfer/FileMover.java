@@ -1,5 +1,7 @@
 package dev.skipline.backup.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.backup.store.StoreSource;
@@ -123,7 +125,18 @@ public final class FileMover {
       var request =
           new BackupProtocol.DownloadRequest(
               source.resolveLocation(), key, file, targets, isBackground);
-      return callNode(node, BackupProtocol.DOWNLOAD, request, file.byteCount());
+      try {
+        return callNode(node, BackupProtocol.DOWNLOAD, request, file.byteCount());
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.DATA_CORRUPTED) {
+          throw failure;
+        }
+        // The fault may be the node's, such as a lost mount, and callers discard what is damaged.
+        return relayTransfer(() -> {
+          FileTransfers.verifyObject(store, key, file);
+          throw new IOException("the node misreads an intact object: " + failure.getMessage());
+        });
+      }
     }
     return relayTransfer(() ->
         FileTransfers.downloadFile(
@@ -185,7 +198,7 @@ public final class FileMover {
     CompletableFuture<R> call = rpc.call(node.address(), method, request, timeout);
     while (isLive(node)) {
       try {
-        return Uninterruptibles.getUninterruptibly(call, HEALTH_CHECK_INTERVAL);
+        return requireNonNull(Uninterruptibles.getUninterruptibly(call, HEALTH_CHECK_INTERVAL));
       } catch (ExecutionException failure) {
         throw SqlException.from(failure);
       } catch (TimeoutException _) {
