@@ -228,7 +228,8 @@ final class CompatibilityData {
     writeCalls(cluster);
     CompatibilityUploads.writeUploadAndLogout(cluster, 0);
     CompatibilityChanges.writeSchema(cluster, CompatibilityChanges.SNAPSHOT_SCHEMA);
-    try (Connection connection = cluster.connect()) {
+    try (Connection connection = cluster.connect();
+        var _ = CompatibilityBackups.beginBackupAndRestore(cluster)) {
       for (int entry = 0; entry < ENTRIES_PER_CATALOG_SNAPSHOT; entry++) {
         TestCluster.executeSql(connection, "ALTER TABLE events SET (retention_days = 0)");
       }
@@ -253,6 +254,7 @@ final class CompatibilityData {
         DROP USER dropped;
         CREATE TABLE counters (id integer, word text) WITH (cluster_by = 'id')
         """);
+    CompatibilityBackups.writeBackupAndRestore(cluster);
     // Its chunks share a dictionary.
     cluster.copyCsv(
         "counters",

@@ -68,7 +68,8 @@ public final class BackupCommand {
         description = "Fails after this long without progress. Default: ${DEFAULT-VALUE}.")
     int retrySeconds;
 
-    <T> T runJob(AdminTarget.Choice target, StoreSource source, BackupProgress progress, Job<T> job)
+    private <T> T runJob(
+        AdminTarget.Choice target, StoreSource source, BackupProgress progress, Job<T> job)
         throws IOException, InterruptedException {
       CatalogAccess access = target.getCatalogAccess();
       try (RpcClient rpc = new RpcClient(access.readClusterSecret());

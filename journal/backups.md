@@ -1,0 +1,86 @@
+# Backups
+
+## Problem
+
+`admin backup` holds no rows, so the loss of a site lost everything. An earlier implementation was removed
+in d3a0cb6 before any release. Its transfers and layout were sound, and are kept. It held files as parts of a
+table 0 whose `minTime` was an ID, its restore began again after an interruption, and a review of it found the faults below.
+
+## Keeping the files of a running backup
+
+| Option | Verdict |
+|---|---|
+| A read lease on the backup's position | Stops every deletion in the cluster for hours, and nothing repairs the replaced files. |
+| Parts of a table 0 | Repair works, but every reader of `RetainedPartSet` has to know the disguise. |
+| List the backup's parts in the catalog | Each backup writes all part IDs to the Raft log, every hour. |
+| Hold a part when it is released (chosen) | A backup costs four small entries. `releasePart` is the one way in which a part loses its files. |
+
+A hold is a bound on write IDs, so it keeps a superset: also learned parts and purged removals of earlier writes. It keeps
+nothing that is written later, so it never exceeds the size of the cluster at its start. The old code retried when a write
+committed between the hold and the read, which frequent small loads could repeat for ever. The hold now begins without a bound,
+and gets one after the read.
+
+## Restoring
+
+| Option | Verdict |
+|---|---|
+| Restore the catalog with its identity, as `admin restore` does | The copy could take over the original's nodes, and needs the same node IDs. |
+| Load the rows again | Takes the CPU of all loads, and loses the load records. |
+| One write, with new file IDs (chosen) | Works for any cluster size, and for one table. Unpublished files are collected like those of any write. |
+
+A file's new ID is its index in the backup, so a second attempt finds the first one's files in the nodes' inventories. For that,
+the write has a lease of 6 hours instead of 20 s. A restore that was killed after 972 of 2,284 MB, and repeated 28 s later, copied only the rest.
+
+- A backup stores the catalog's own snapshot, so new definitions need no code here. The price is that the snapshot's encoding must stay readable for ever, which data directories require already.
+- Rows carry load numbers, so the target's IDs skip those of the backup. If the backup is of a later *generation*, after an `--accept-data-loss`,
+  the target no longer collects the files of its own earlier aborted writes. An `--accept-data-loss` from a catalog backup that precedes such a restore could also reuse its IDs. Neither case is tested.
+- A whole restore keeps the IDs of tables, to which comments and grants refer. A transaction or temporary table of the new cluster may have taken the same ID, and then fails.
+- New file IDs hide which parts precede a change of `cluster_by`. If any does, compaction sorts the whole table again.
+- A standby cluster that applies each backup would shorten the recovery to minutes. It is not built: the second site has the files, and needs a full restore.
+
+## Faults of the earlier code
+
+A model found these by reading it.
+
+| Fault | Fix |
+|---|---|
+| A backup that had its lock but no summary was invisible to `expire`, which could then delete its files. | The summary precedes the check for an expiration. |
+| `expire --keep 1` deleted the intact backups before it noticed that the newest was damaged. | It first reads every kept catalog, and lists the newest backup's files. |
+| The backups of a rehearsal cluster could displace the original's, and became the default of `restore`. | A location belongs to one cluster. |
+| Backups were ordered by the clock of the command's host. | They are ordered by write ID. |
+| A stored manifest was reused by ID, length and CRC32C, which [cannot tell manifests apart](file-identity.md). Copied cluster directories repeat IDs. | The nodes confirm the fingerprint. |
+| A node that lost its mount reported files as missing, and `--delete-damaged` deleted them. | The command reads such a file itself. |
+| The SDK's default chains ask the instance metadata service, and default to Amazon's endpoint. | The endpoint is required, and the chains are explicit. |
+
+## Rates
+
+2,220 MB in 146 files (40 million rows of 40 columns), one storage node and one replica. The cluster, the command and MinIO shared
+4 cores of a busy virtual machine. Sources were evicted from the page cache. The direct copy is three or four parallel `cp` or `curl` processes, with `fsync`. The command's
+times exclude the launch of its JVM, about 0.5 s.
+
+| Seconds | Direct | Command | Command without its 2.2 s of start-up |
+|---|---|---|---|
+| Backup to a directory | 1.7, 2.1, 1.4 | 5.0, 3.6, 3.7 | 2.8, 1.4, 1.5 |
+| Restore from a directory | 1.1, 1.3, 1.1 | 6.1, 3.8, 5.9 | 3.9, 1.6, 3.7 |
+| Backup to MinIO | 3.9, 3.0 | 9.4, 7.5 | 7.2, 5.3 |
+| Restore from MinIO | 4.2, 3.3 | 7.1, 8.5 | 4.9, 6.3 |
+
+The target is 70% of the direct rate. Whole commands miss it at this size, with 18 to 59%. Without the start-up, which a backup with nothing to copy also takes, the
+medians are 112%, 30%, 55% and 67%. A plain sequential `cp` and `sync` took 1.8, 5.0 and 4.2 s. A run that is long enough to hide the start-up, on a disk of ordinary speed, has not been made.
+
+- The first restore took 10.0 s, in one run with three files at a time, because a node sent its own replica to itself through TLS. It now writes that one directly.
+- Each restore ran on a new JVM. In one, the node used 1.7 s of user time and 7.7 s in the kernel, perhaps for the first touch of its heap and of the page cache.
+- Over plain HTTP the SDK signs the payload with SHA-256, which `curl` did not. The MinIO figures also include loading the SDK.
+- A default limit of 200 MiB/s per node was removed: it is below 70% of an ordinary SSD, and the disk scheduler already protects queries.
+
+## Effect on queries
+
+Dashboards of the reference mix at 40 queries/s on that data, with a load every 10 s, and incremental backups of 0 to 65 MB with 2 s between them. Runs of 30 s alternated, and
+their first tenth is omitted. The target is a p99 that rises by at most a fifth.
+
+| Cores | p99 ms without | p99 ms with backups | Pooled |
+|---|---|---|---|
+| Three for the cluster, one shared by the driver and the command | 25, 27, 26 | 33, 44, 34 | +32% |
+| Two for the cluster, one each for the driver and the command | 129, 89, 50 | 109, 57, 104 | -10% |
+
+The first row includes the command's 6 CPU seconds of start-up on the driver's core. In the second, the noise exceeds the effect. So the target is not yet shown.
