@@ -23,6 +23,7 @@ public final class FileTransfers {
   static final Duration PIECE_TIMEOUT = Duration.ofSeconds(60);
 
   private interface PieceSink {
+    /** The next piece may overwrite {@code content}. */
     void writePiece(long offset, byte[] content);
   }
 
@@ -89,8 +90,9 @@ public final class FileTransfers {
   private static void readObject(ObjectStore store, String key, LocalFile file, PieceSink sink)
       throws IOException {
     try (InputStream input = store.openObject(key)) {
+      byte[] buffer = new byte[(int) Math.min(BackupProtocol.PIECE_BYTES, file.byteCount())];
       VerifyingStream content =
-          new VerifyingStream(file, key, offset -> readPiece(input, key, file, offset));
+          new VerifyingStream(file, key, offset -> readPiece(input, key, file, offset, buffer));
       for (long offset = 0; offset < file.byteCount(); offset += BackupProtocol.PIECE_BYTES) {
         sink.writePiece(offset, content.readPiece());
       }
@@ -100,10 +102,11 @@ public final class FileTransfers {
   }
 
   /** A broken connection can look like the end, and listings find the objects that are short. */
-  private static byte[] readPiece(InputStream input, String key, LocalFile file, long offset)
+  private static byte[] readPiece(
+      InputStream input, String key, LocalFile file, long offset, byte[] buffer)
       throws IOException {
     int length = (int) Math.min(BackupProtocol.PIECE_BYTES, file.byteCount() - offset);
-    byte[] content = new byte[length];
+    byte[] content = length == buffer.length ? buffer : new byte[length];
     if (input.readNBytes(content, 0, length) < length) {
       throw new IOException(key + " ended before its " + file.byteCount() + " bytes");
     }
