@@ -85,7 +85,7 @@ class BackupTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(3, 1);
+    cluster = TestCluster.start(3, 1, "-XX:TieredStopAtLevel=1");
     cluster.executeSql("ALTER SYSTEM SET skipline.grace_period = 0");
     cluster.executeSql("CREATE SCHEMA reports");
     createCalls("stored");
@@ -247,7 +247,7 @@ class BackupTest {
       assertNoCredentials(s3, cluster);
       cluster.close();
 
-      try (TestCluster target = TestCluster.start(4, 1)) {
+      try (TestCluster target = TestCluster.start(4, 1, "-XX:TieredStopAtLevel=1")) {
         interruptJob(
             target,
             s3.createSource(location),
