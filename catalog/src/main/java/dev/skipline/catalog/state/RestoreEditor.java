@@ -64,7 +64,9 @@ public final class RestoreEditor {
     }
     // Restored rows carry the IDs of their loads, which no later load may get.
     editor.nextId = Math.max(editor.nextId, command.firstId());
-    long writeId = editor.beginWrite(editor.nextId++);
+    long tableId = editor.nextId++;
+    long writeId = editor.nextId++;
+    editor.openWrites = editor.openWrites.plus(writeId, tableId);
     PendingWrite.setRestore(
         editor,
         writeId,

@@ -163,7 +163,7 @@ final class StateEditor {
     return value;
   }
 
-  long beginWrite(long tableId) {
+  private long beginWrite(long tableId) {
     openWrites = openWrites.plus(nextId, tableId);
     return nextId++;
   }
