@@ -70,6 +70,7 @@ medians are 112%, 30%, 55% and 67%. A plain sequential `cp` and `sync` took 1.8,
 
 - The first restore took 10.0 s, in one run with three files at a time, because a node sent its own replica to itself through TLS. It now writes that one directly.
 - Each restore ran on a new JVM. In one, the node used 1.7 s of user time and 7.7 s in the kernel, perhaps for the first touch of its heap and of the page cache.
+- A download has reused its buffer since these runs. That gain is not measured.
 - Over plain HTTP the SDK signs the payload with SHA-256, which `curl` did not. The MinIO figures also include loading the SDK.
 - A default limit of 200 MiB/s per node was removed: it is below 70% of an ordinary SSD, and the disk scheduler already protects queries.
 
