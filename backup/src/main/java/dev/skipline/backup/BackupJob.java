@@ -5,13 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.backup.transfer.FileMover;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.catalog.state.BackupState;
-import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
@@ -23,7 +21,6 @@ import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -47,7 +44,6 @@ public final class BackupJob {
 
   private final ClusterAccess cluster;
   private final BackupRepository repository;
-  private final ObjectStore store;
   private final long nodeBytesPerSecond;
   private final CatalogSnapshot snapshot;
   private final Map<FileId, StoredFile> files;
@@ -66,7 +62,6 @@ public final class BackupJob {
     this.cluster = cluster;
     this.repository = repository;
     this.nodeBytesPerSecond = nodeBytesPerSecond;
-    store = repository.getStore();
     CatalogState contents = BackupState.extractContents(state);
     List<Part> parts = BackupState.listParts(contents);
     snapshot = CatalogSnapshot.of(contents);
@@ -89,7 +84,7 @@ public final class BackupJob {
   public static Result createBackup(
       ClusterAccess cluster, BackupRepository repository, long nodeBytesPerSecond)
       throws IOException, InterruptedException {
-    repository.initializeFor(cluster.readUpgradedState().clusterId());
+    repository.initializeFor(cluster::readUpgradedState);
     CatalogClient catalog = cluster.catalog();
     long backupId =
         catalog.beginRenewedWrite(new CatalogCommand.BeginStagedWrite(CatalogState.NO_TABLE_ID));
@@ -111,31 +106,18 @@ public final class BackupJob {
   }
 
   private Result writeBackup() throws IOException, InterruptedException {
-    try (RepositoryLock lock = new RepositoryLock(store, summary.name())) {
-      // An expiration either lists this summary and is refused, or is awaited.
-      store.writeObject(
-          BackupRepository.getSummaryKey(summary.name()), CatalogCodec.encodeRecord(summary));
-      awaitExpirations(lock);
+    try (PendingBackup pending = new PendingBackup(repository, summary)) {
+      pending.beginBackup(cluster.listener());
       findStoredFiles();
       List<StoredFile> missing =
           files.values().stream().filter(file -> !storedFiles.containsKey(file.id())).toList();
       long missingBytes = missing.stream().mapToLong(StoredFile::byteCount).sum();
       cluster.listener().setTotalBytes(missingBytes);
       copyFiles();
-      publishCatalog();
+      pending.publishCatalog(
+          snapshot,
+          files.keySet().stream().map(id -> requireNonNull(storedFiles.get(id))).toList());
       return new Result(summary, missing.size(), missingBytes);
-    }
-  }
-
-  private void awaitExpirations(RepositoryLock lock) throws IOException, InterruptedException {
-    for (int attempt = 0;
-        lock.listHolders().stream()
-            .anyMatch(name -> name.startsWith(RepositoryLock.EXPIRATION_PREFIX));
-        attempt++) {
-      if (attempt == 0) {
-        cluster.listener().printNotice("waiting for a running `backup expire`");
-      }
-      Thread.sleep(BackupPolicy.RETRY_INTERVAL);
     }
   }
 
@@ -231,28 +213,5 @@ public final class BackupJob {
       throw failure;
     }
     cluster.listener().addTransferredBytes(file.byteCount());
-  }
-
-  /**
-   * An expiration deletes the summary of an incomplete backup before it looks for catalogs. So it
-   * either keeps the files of this catalog, or this method misses the summary.
-   */
-  private void publishCatalog() throws IOException {
-    List<LocalFile> identities =
-        files.keySet().stream().map(id -> requireNonNull(storedFiles.get(id))).toList();
-    int missingCount = repository.listMissingFiles(summary.incarnationId(), identities).size();
-    if (missingCount > 0) {
-      throw new IOException(
-          missingCount + " files were deleted from the location during the backup; run it again");
-    }
-    String catalogKey = BackupRepository.getCatalogKey(summary.name());
-    store.writeObject(
-        catalogKey, CatalogCodec.encodeRecord(new BackupContents(summary, snapshot, identities)));
-    try {
-      store.readObject(BackupRepository.getSummaryKey(summary.name()));
-    } catch (NoSuchFileException _) {
-      store.deleteObject(catalogKey);
-      throw new IOException("backup " + summary.name() + " was expired while it ran");
-    }
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.storage.part.FileId;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -101,17 +103,35 @@ public final class BackupRepository {
     checkArgument(hasFormatObject, "the location has no backups: %s is missing", FORMAT_KEY);
   }
 
-  /** Prepares the location for a backup, unless those of another cluster would compete with it. */
-  void initializeFor(String clusterId) throws IOException {
-    for (Listing backup : listBackups()) {
+  /** Prepares the location for a backup, unless that would not become its newest. */
+  void initializeFor(Supplier<CatalogState> readState) throws IOException {
+    // The state follows the listing, so it has the write IDs of all of its own listed backups.
+    List<Listing> backups = listBackups();
+    CatalogState state = readState.get();
+    checkCluster(backups, state.clusterId());
+    for (Listing backup : backups) {
       checkArgument(
-          backup.summary == null || backup.summary.clusterId().equals(clusterId),
-          "the location has backup %s of another cluster; give each cluster its own location",
+          backup.state == State.INTERRUPTED || parseWriteId(backup.name) < state.nextId(),
+          "backup %s is ahead of this cluster, which is a copy or was rolled back; give it a new location",
           backup.name);
     }
     if (!hasFormatObject) {
       store.writeObject(FORMAT_KEY, (FORMAT_VERSION + "\n").getBytes(UTF_8));
     }
+  }
+
+  /** Throws if another cluster's backups would compete with those of {@code clusterId}. */
+  static void checkCluster(List<Listing> backups, String clusterId) {
+    for (Listing backup : backups) {
+      checkArgument(
+          backup.summary == null || backup.summary.clusterId().equals(clusterId),
+          "the location has backup %s of another cluster; give each cluster its own location",
+          backup.name);
+    }
+  }
+
+  private static long parseWriteId(String name) {
+    return Long.parseLong(name.substring(name.indexOf('-') + 1));
   }
 
   ObjectStore getStore() {
@@ -120,15 +140,17 @@ public final class BackupRepository {
 
   /** Returns all backups, oldest first. */
   public List<Listing> listBackups() throws IOException {
-    return listBackups(RepositoryLock.listHolders(store, Instant.now()));
+    return listBackups(Instant.now());
   }
 
-  List<Listing> listBackups(Set<String> lockHolders) throws IOException {
+  /** Like {@link #listBackups()}, with the locks that are valid at {@code now}. */
+  List<Listing> listBackups(Instant now) throws IOException {
+    // A backup may end or begin during the listing, so its lock counts both before and after it.
+    Set<String> lockHolders = new HashSet<>(RepositoryLock.listHolders(store, now));
     // By write ID, since the clocks of the commands' hosts may differ.
     Set<String> names =
         new TreeSet<>(
-            Comparator.<String>comparingLong(
-                    name -> Long.parseLong(name.substring(name.indexOf('-') + 1)))
+            Comparator.comparingLong(BackupRepository::parseWriteId)
                 .thenComparing(Comparator.naturalOrder()));
     Set<String> keys = new HashSet<>();
     for (ObjectStore.Entry entry : store.listObjects(BACKUPS)) {
@@ -138,6 +160,7 @@ public final class BackupRepository {
         keys.add(entry.key());
       }
     }
+    lockHolders.addAll(RepositoryLock.listHolders(store, now));
     List<Listing> listings = new ArrayList<>();
     for (String name : names) {
       BackupSummary summary = findSummary(name);
@@ -177,6 +200,15 @@ public final class BackupRepository {
           failure.getState(),
           "backup %s is unreadable: %s: %s"
               .formatted(name, getCatalogKey(name), failure.getMessage()));
+    }
+  }
+
+  boolean hasSummary(String name) throws IOException {
+    try {
+      store.readObject(getSummaryKey(name));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 

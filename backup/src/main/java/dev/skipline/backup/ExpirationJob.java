@@ -38,19 +38,29 @@ public final class ExpirationJob {
     ObjectStore store = repository.getStore();
     try (RepositoryLock lock =
         new RepositoryLock(store, RepositoryLock.EXPIRATION_PREFIX + UUID.randomUUID())) {
-      List<Listing> backups = repository.listBackups(lock.listHolders());
+      List<Listing> backups = repository.listBackups(lock.readTime());
       List<Listing> expired = selectBackups(backups, selection);
+      // Each would rely on a backup that the other deletes.
+      checkArgument(
+          !lock.isExpirationRunning(),
+          "another `backup expire` is running, or has died within 2 minutes");
       List<Listing> kept = backups.stream().filter(backup -> !expired.contains(backup)).toList();
       if (expired.stream()
           .anyMatch(backup ->
               backup.state() == State.COMPLETE && !selection.names.contains(backup.name()))) {
         // A damaged backup must not displace the last intact one.
-        BackupContents newest = repository.readContents(kept.getLast().name());
-        repository.checkFilesExist(newest.summary(), newest.files());
+        String newestName = kept.getLast().name();
+        // Its command may be about to delete its catalog; see PendingBackup.
+        checkArgument(
+            repository.hasSummary(newestName),
+            "backup %s was expired while it ran; create another, or expire it by name",
+            newestName);
+        checkFilesExist(repository, newestName);
       }
       Set<String> namedKeys = new HashSet<>();
       addFileKeys(repository, kept, namedKeys);
       for (Listing backup : expired) {
+        lock.checkValid();
         if (backup.state() == State.COMPLETE) {
           store.deleteObject(BackupRepository.getCatalogKey(backup.name()));
         }
@@ -58,9 +68,10 @@ public final class ExpirationJob {
       }
       lock.deleteLocks(Set.copyOf(selection.names()));
 
-      // A backup that was taken for interrupted may have been completed; see BackupJob. One that
+      // A backup that was taken for interrupted may have been completed; see PendingBackup. One
+      // that
       // has begun since waits for this job.
-      List<Listing> added = new ArrayList<>(repository.listBackups(lock.listHolders()));
+      List<Listing> added = new ArrayList<>(repository.listBackups());
       added.removeAll(kept);
       addFileKeys(repository, added, namedKeys);
       List<ObjectStore.Entry> unnamed =
@@ -69,17 +80,31 @@ public final class ExpirationJob {
                   !namedKeys.contains(entry.key())
                       && BackupRepository.FILE_KEY.matcher(entry.key()).matches())
               .toList();
-      ObjectTasks.runTasks(
-          unnamed,
-          entry -> {
-            lock.checkValid();
-            store.deleteObject(entry.key());
-          });
+      try {
+        ObjectTasks.runTasks(
+            unnamed,
+            entry -> {
+              lock.checkValid();
+              store.deleteObject(entry.key());
+            });
+      } finally {
+        // A pause between the check and a deletion can outlast the lock, and a whole backup.
+        for (Listing backup : repository.listBackups()) {
+          if (backup.state() == State.COMPLETE && !kept.contains(backup)) {
+            checkFilesExist(repository, backup.name());
+          }
+        }
+      }
       return new Result(
           expired.stream().map(Listing::name).toList(),
           unnamed.size(),
           unnamed.stream().mapToLong(ObjectStore.Entry::byteCount).sum());
     }
+  }
+
+  private static void checkFilesExist(BackupRepository repository, String name) throws IOException {
+    BackupContents contents = repository.readContents(name);
+    repository.checkFilesExist(contents.summary(), contents.files());
   }
 
   /** An unreadable catalog ends the job, since its files are unknown. */

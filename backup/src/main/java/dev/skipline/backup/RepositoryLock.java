@@ -26,6 +26,7 @@ final class RepositoryLock implements AutoCloseable {
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread renewer;
   private volatile long renewedNanos = System.nanoTime();
+  private volatile long renewedMillis = System.currentTimeMillis();
   private volatile boolean hasLapsed;
 
   RepositoryLock(ObjectStore store, String name) throws IOException {
@@ -43,9 +44,10 @@ final class RepositoryLock implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  /** Returns the names of all valid locks, this one included. */
-  Set<String> listHolders() throws IOException {
-    return listHolders(store, readTime());
+  /** Returns whether an expiration holds a valid lock other than this one. */
+  boolean isExpirationRunning() throws IOException {
+    return listHolders(store, readTime()).stream()
+        .anyMatch(holder -> holder.startsWith(EXPIRATION_PREFIX) && !holder.equals(name));
   }
 
   /** Deletes the locks that are no longer valid, and those in {@code names}. */
@@ -66,11 +68,14 @@ final class RepositoryLock implements AutoCloseable {
     }
   }
 
+  /** The monotonic clock stops while the host is suspended, and the wall clock can be set back. */
   private boolean isOverdue() {
-    return System.nanoTime() - renewedNanos > BackupPolicy.LOCK_TIMEOUT.toNanos() / 2;
+    return System.nanoTime() - renewedNanos > BackupPolicy.LOCK_TIMEOUT.toNanos() / 2
+        || System.currentTimeMillis() - renewedMillis > BackupPolicy.LOCK_TIMEOUT.toMillis() / 2;
   }
 
-  private Instant readTime() throws IOException {
+  /** Returns the time of the last renewal on the store's clock. */
+  Instant readTime() throws IOException {
     return store.listObjects(LOCKS).stream()
         .filter(entry -> entry.key().equals(LOCKS + name))
         .findAny()
@@ -80,9 +85,11 @@ final class RepositoryLock implements AutoCloseable {
 
   private void writeLock() throws IOException {
     long startNanos = System.nanoTime();
+    long startMillis = System.currentTimeMillis();
     store.writeObject(LOCKS + name, name.getBytes(UTF_8));
     hasLapsed = hasLapsed || isOverdue();
     renewedNanos = startNanos;
+    renewedMillis = startMillis;
   }
 
   private void renewLock() {

@@ -12,6 +12,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.storage.part.FileId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,12 +29,17 @@ public final class VerificationJob {
 
   private final BackupRepository repository;
   private final BackupSummary summary;
+  private final boolean deletesDamaged;
   private final BackupListener listener;
   private final Map<FileId, LocalFile> pendingFiles = new ConcurrentHashMap<>();
   private final Set<String> damagedKeys = new ConcurrentSkipListSet<>();
 
   private VerificationJob(
-      BackupRepository repository, BackupSummary summary, BackupListener listener) {
+      BackupRepository repository,
+      BackupSummary summary,
+      boolean deletesDamaged,
+      BackupListener listener) {
+    this.deletesDamaged = deletesDamaged;
     this.repository = repository;
     this.summary = summary;
     this.listener = listener;
@@ -43,14 +49,18 @@ public final class VerificationJob {
    * Returns the keys of the files that are missing or damaged.
    *
    * @param cluster any cluster, whose storage nodes then read the files; null to read them here
+   * @param deletesDamaged whether to delete files with wrong content. Missing and truncated files
+   *     are left to the next backup, which may replace them while this job runs.
    */
   public static List<String> verifyBackup(
       BackupRepository repository,
       BackupContents contents,
       @Nullable ClusterAccess cluster,
+      boolean deletesDamaged,
       BackupListener listener)
       throws IOException {
-    VerificationJob job = new VerificationJob(repository, contents.summary(), listener);
+    VerificationJob job =
+        new VerificationJob(repository, contents.summary(), deletesDamaged, listener);
     listener.setTotalBytes(contents.summary().byteCount());
     contents.files().forEach(file -> job.pendingFiles.put(file.id(), file));
     for (LocalFile file :
@@ -76,7 +86,7 @@ public final class VerificationJob {
             repository, new FileMover.Probe(BackupRepository.getCatalogKey(summary.name()), null));
     TransferRounds rounds = new TransferRounds(cluster);
     while (true) {
-      List<StorageNodeInfo> nodes = new ArrayList<>(cluster.readState().nodes().values());
+      List<StorageNodeInfo> nodes = new ArrayList<>(cluster.readUpgradedState().nodes().values());
       nodes.removeIf(node -> !node.isLive());
       Collections.shuffle(nodes);
       Multimap<StorageNodeInfo, FileId> filesByNode = ArrayListMultimap.create();
@@ -109,9 +119,20 @@ public final class VerificationJob {
         throw failure;
       }
       damagedKeys.add(getKey(file));
+      if (deletesDamaged) {
+        deleteFile(file);
+      }
     }
     pendingFiles.remove(file.id());
     listener.addTransferredBytes(file.byteCount());
+  }
+
+  private void deleteFile(LocalFile file) {
+    try {
+      repository.getStore().deleteObject(getKey(file));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private String getKey(LocalFile file) {

@@ -1,5 +1,8 @@
 package dev.skipline.backup.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,13 @@ public record StoreLocation(String url, @Nullable S3Access access) {
       String accessKeyId,
       String secretAccessKey,
       @Nullable String sessionToken) {
+    /** The HTTP client quotes a header that it rejects, and both values are sent in headers. */
+    public S3Access {
+      checkArgument(
+          CharMatcher.javaIsoControl().matchesNoneOf(accessKeyId + sessionToken),
+          "the S3 access key ID or session token has a line break or another control character");
+    }
+
     /** Omits the credentials, which must stay out of logs. */
     @Override
     public String toString() {

@@ -88,6 +88,22 @@ class BackupStateTest {
     assertThat(restoreUser(reader)).isEqualTo(reader);
   }
 
+  /** The correct outcomes are a write that stays closed, and an ID that is not assigned again. */
+  @Test
+  void restoreFromALaterGenerationConfusesTheIdsOfTheTarget() {
+    String description =
+        "K36 no longer fails: invert this, and remove its known issue in README.md";
+    long abortedId = catalog.beginWrite();
+    catalog.submitCommand(new CatalogCommand.AbortWrite(abortedId));
+    CatalogState catalogBackup = catalog.getState();
+    long sourceNextId = CatalogState.EMPTY.beginNewGeneration().nextId();
+    long writeId =
+        catalog.submitCommand(new CatalogCommand.BeginRestore("key", false, sourceNextId, 0));
+
+    assertThat(catalog.getState().isWriteClosed(abortedId)).as(description).isFalse();
+    assertThat(catalogBackup.beginNewGeneration().nextId()).as(description).isLessThan(writeId);
+  }
+
   private static User restoreUser(User user) {
     CatalogState backup =
         CatalogState.EMPTY.applyEntry(

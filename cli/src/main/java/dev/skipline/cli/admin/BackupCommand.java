@@ -168,17 +168,16 @@ public final class BackupCommand {
       BackupContents contents = repository.readContents(repository.selectBackup(name).name());
       List<String> damagedKeys =
           target == null
-              ? VerificationJob.verifyBackup(repository, contents, null, progress)
+              ? VerificationJob.verifyBackup(repository, contents, null, deletesDamaged, progress)
               : transfer.runJob(
                   target,
                   source,
                   progress,
-                  cluster -> VerificationJob.verifyBackup(repository, contents, cluster, progress));
+                  cluster ->
+                      VerificationJob.verifyBackup(
+                          repository, contents, cluster, deletesDamaged, progress));
       for (String key : damagedKeys) {
         progress.printLine(System.err, "error: " + key + " is missing or damaged");
-        if (deletesDamaged) {
-          store.deleteObject(key);
-        }
       }
       progress.printResult(
           String.format(

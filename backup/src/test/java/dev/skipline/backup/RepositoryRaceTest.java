@@ -1,0 +1,258 @@
+package dev.skipline.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.backup.BackupRepository.Listing;
+import dev.skipline.backup.InterleavedStore.Action;
+import dev.skipline.backup.store.DirectoryStore;
+import dev.skipline.backup.store.ObjectStore;
+import dev.skipline.catalog.files.LocalFile;
+import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogEntry;
+import dev.skipline.catalog.state.CatalogSnapshot;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.core.schema.User;
+import dev.skipline.storage.part.FileId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Interleaves the commands of one location. It begins with backup 10, which has file 1. */
+class RepositoryRaceTest {
+  private static final String CLUSTER_ID = "cluster";
+  private static final CatalogSnapshot SNAPSHOT = CatalogSnapshot.of(CatalogState.EMPTY);
+  private static final BackupListener LISTENER =
+      new BackupListener() {
+        @Override
+        public void printNotice(String message) {}
+
+        @Override
+        public void setTotalBytes(long byteCount) {}
+
+        @Override
+        public void addTransferredBytes(long byteCount) {}
+      };
+
+  @TempDir Path directory;
+  private ObjectStore store;
+
+  @BeforeEach
+  void createFirstBackup() throws Exception {
+    store = new DirectoryStore(directory);
+    openRepository().initializeFor(() -> createState(10));
+    createBackup(10, 1);
+  }
+
+  @Test
+  void backupThatIsInvisibleToAnExpirationStillWaitsForIt() throws Exception {
+    storeFile(2);
+    Action beginExpiration = () -> store.writeObject("locks/expire-other", new byte[1]);
+    try (PendingBackup backup =
+        new PendingBackup(interleave("put .*summary", beginExpiration), createSummary(20))) {
+      // An interrupted thread fails where it would wait.
+      BackupListener listener =
+          new BackupListener() {
+            @Override
+            public void printNotice(String message) {
+              Thread.currentThread().interrupt();
+            }
+
+            @Override
+            public void setTotalBytes(long byteCount) {}
+
+            @Override
+            public void addTransferredBytes(long byteCount) {}
+          };
+      assertThatThrownBy(() -> backup.beginBackup(listener))
+          .isInstanceOf(InterruptedException.class);
+      store.deleteObject("locks/expire-other");
+      assertThatThrownBy(() -> expireBackups(openRepository()))
+          .hasMessageContaining(getName(20) + " is running");
+      assertThat(getFilePath(2)).exists();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing file", "truncated file", "truncated catalog"})
+  void damagedBackupDisplacesNoIntactOne(String damage) throws Exception {
+    createBackup(20, 2);
+    switch (damage) {
+      case "missing file" -> Files.delete(getFilePath(2));
+      case "truncated file" -> Files.write(getFilePath(2), new byte[1]);
+      default -> store.writeObject(BackupRepository.getCatalogKey(getName(20)), new byte[20]);
+    }
+    assertThatThrownBy(() -> expireBackups(openRepository())).hasMessageContaining(getName(20));
+    assertThat(verifyBackup(10)).isEmpty();
+  }
+
+  @Test
+  void abandonedBackupDisplacesNoIntactOne() throws Exception {
+    Action expireOlder =
+        () ->
+            assertThatThrownBy(() -> expireBackups(openRepository()))
+                .hasMessageContaining(getName(20));
+    try (PendingBackup backup =
+        new PendingBackup(interleave("delete .*catalog", expireOlder), createSummary(20))) {
+      backup.beginBackup(LISTENER);
+      expireBackups(openRepository(), getName(20));
+      assertThatThrownBy(() -> backup.publishCatalog(SNAPSHOT, List.of(storeFile(2))))
+          .hasMessageContaining("was expired while it ran");
+    }
+    assertThat(verifyBackup(10)).isEmpty();
+  }
+
+  @Test
+  void expirationsExcludeEachOther() throws Exception {
+    createBackup(20, 2);
+    Action expireOlder =
+        () ->
+            assertThatThrownBy(() -> expireBackups(openRepository()))
+                .hasMessageContaining("another `backup expire`");
+    expireBackups(interleave("delete .*catalog", expireOlder), getName(20));
+    assertThat(verifyBackup(10)).isEmpty();
+  }
+
+  @Test
+  void backupThatBeginsDuringAnExpirationIsNotTakenForInterrupted() throws Exception {
+    Action beginBackup =
+        () -> {
+          store.writeObject("locks/" + getName(20), new byte[1]);
+          store.writeObject(
+              BackupRepository.getSummaryKey(getName(20)),
+              CatalogCodec.encodeRecord(createSummary(20)));
+        };
+    assertThatThrownBy(() -> expireBackups(interleave("list backups/", beginBackup)))
+        .hasMessageContaining(getName(20) + " is running");
+  }
+
+  @Test
+  void refusesTheSecondOfTwoClustersThatFoundTheLocationEmpty() throws Exception {
+    var summary = new BackupSummary(getName(20), "other", "other", 0, 0, 0, 0, 0, 0);
+    try (PendingBackup backup = new PendingBackup(openRepository(), summary)) {
+      assertThatThrownBy(() -> backup.beginBackup(LISTENER))
+          .hasMessageContaining("of another cluster");
+    }
+    assertThat(openRepository().listBackups())
+        .extracting(Listing::name)
+        .containsExactly(getName(10));
+  }
+
+  @Test
+  void refusesAClusterWhoseBackupWouldNotBeTheNewest() throws Exception {
+    assertThatThrownBy(() -> openRepository().initializeFor(() -> createState(10)))
+        .hasMessageContaining("rolled back");
+    openRepository().initializeFor(() -> createState(11));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void verificationKeepsAFileThatABackupHasCopiedAgain(boolean isTruncated) throws Exception {
+    createBackup(20, 1, 2);
+    Files.delete(getFilePath(1));
+    if (isTruncated) {
+      Files.write(getFilePath(1), new byte[1]);
+    }
+    BackupRepository repository = interleave("open files/.*", () -> createBackup(30, 1, 2));
+    assertThat(
+            VerificationJob.verifyBackup(
+                repository, repository.readContents(getName(20)), null, true, LISTENER))
+        .containsExactly(getFileKey(1));
+    assertThat(verifyBackup(30)).isEmpty();
+  }
+
+  @Test
+  void expirationThatOutlivesItsLockReportsTheBackupThatItHasDamaged() throws Exception {
+    storeFile(2);
+    Action pauseExpiration =
+        () -> {
+          for (ObjectStore.Entry lock : store.listObjects("locks/")) {
+            Files.setLastModifiedTime(directory.resolve(lock.key()), FileTime.fromMillis(0));
+          }
+          createBackup(20, 2);
+        };
+    assertThatThrownBy(() -> expireBackups(interleave("delete files/.*", pauseExpiration)))
+        .hasMessageContaining(getName(20) + " is damaged");
+    assertThat(verifyBackup(20))
+        .as("K35 no longer fails: expect no damage, and remove its known issue in README.md")
+        .containsExactly(getFileKey(2));
+  }
+
+  private BackupRepository openRepository() throws IOException {
+    return new BackupRepository(store);
+  }
+
+  private BackupRepository interleave(String callPattern, Action action) throws IOException {
+    return new BackupRepository(new InterleavedStore(store, callPattern, action));
+  }
+
+  private void createBackup(long backupId, int... fileIndexes) throws Exception {
+    try (PendingBackup backup = new PendingBackup(openRepository(), createSummary(backupId))) {
+      backup.beginBackup(LISTENER);
+      for (int index : fileIndexes) {
+        storeFile(index);
+      }
+      backup.publishCatalog(
+          SNAPSHOT, IntStream.of(fileIndexes).mapToObj(RepositoryRaceTest::describeFile).toList());
+    }
+  }
+
+  /** Deletes the backups {@code names}, and all others but the newest. */
+  private static void expireBackups(BackupRepository repository, String... names)
+      throws IOException {
+    ExpirationJob.expireBackups(repository, new ExpirationJob.Selection(List.of(names), 1, null));
+  }
+
+  private List<String> verifyBackup(long backupId) throws IOException {
+    BackupRepository repository = openRepository();
+    return VerificationJob.verifyBackup(
+        repository, repository.readContents(getName(backupId)), null, false, LISTENER);
+  }
+
+  private LocalFile storeFile(int index) throws IOException {
+    store.writeObject(getFileKey(index), createContent(index));
+    return describeFile(index);
+  }
+
+  private Path getFilePath(int index) {
+    return directory.resolve(getFileKey(index));
+  }
+
+  private static String getFileKey(int index) {
+    return BackupRepository.getFileKey(CLUSTER_ID, describeFile(index));
+  }
+
+  private static LocalFile describeFile(int index) {
+    return LocalFile.of(new FileId(1, index), createContent(index));
+  }
+
+  private static byte[] createContent(int index) {
+    return new byte[100 + index];
+  }
+
+  private static String getName(long backupId) {
+    return "20260101T000000Z-" + backupId;
+  }
+
+  private static BackupSummary createSummary(long backupId) {
+    return new BackupSummary(getName(backupId), CLUSTER_ID, CLUSTER_ID, 0, 0, 0, 0, 0, 0);
+  }
+
+  private static CatalogState createState(int nextId) {
+    User administrator = new User("admin", 0, "", Set.of(User.Privilege.ADMIN));
+    return CatalogState.EMPTY
+        .applyEntry(
+            new CatalogEntry("a", 0, new CatalogCommand.Initialize(CLUSTER_ID, administrator, 1)))
+        .applyEntry(new CatalogEntry("b", 0, new CatalogCommand.ReserveIds(false, nextId - 1)));
+  }
+}
