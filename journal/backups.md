@@ -33,7 +33,8 @@ the write has a lease of 6 hours instead of 20 s. A restore that was killed afte
 
 - A backup stores the catalog's own snapshot, so new definitions need no code here. The price is that the snapshot's encoding must stay readable for ever, which data directories require already.
 - Rows carry load numbers, so the target's IDs skip those of the backup. If the backup is of a later *generation*, after an `--accept-data-loss`,
-  the target no longer collects the files of its own earlier aborted writes. An `--accept-data-loss` from a catalog backup that precedes such a restore could also reuse its IDs. Neither case is tested.
+  the target no longer collects the files of its own earlier aborted writes. An `--accept-data-loss` from a catalog backup that precedes such a restore could also reuse its IDs. That is K36, which `BackupStateTest` shows.
+  A fix has to record the imported range of IDs and load versions where a lossy restore can read it, such as in the markers' names.
 - A whole restore keeps the IDs of tables, to which comments and grants refer. A transaction or temporary table of the new cluster may have taken the same ID, and then fails.
 - New file IDs hide which parts precede a change of `cluster_by`. If any does, compaction sorts the whole table again.
 - A standby cluster that applies each backup would shorten the recovery to minutes. It is not built: the second site has the files, and needs a full restore.
@@ -51,6 +52,28 @@ A model found these by reading it.
 | A stored manifest was reused by ID, length and CRC32C, which [cannot tell manifests apart](file-identity.md). Copied cluster directories repeat IDs. | The nodes confirm the fingerprint. |
 | A node that lost its mount reported files as missing, and `--delete-damaged` deleted them. | The command reads such a file itself. |
 | The SDK's default chains ask the instance metadata service, and default to Amazon's endpoint. | The endpoint is required, and the chains are explicit. |
+
+## Faults of this code
+
+A second model found these by reading it. Each has a test that failed first, except where noted. `RepositoryRaceTest` runs one command inside a chosen store call
+of another. Its tests of the first two fixes above failed with those fixes undone.
+
+| Fault | Fix |
+|---|---|
+| `verify --delete-damaged` deleted at its end, also the missing and truncated files that a `create` had copied again meanwhile. That damaged the new backup. | It deletes only wrong content, when it finds it. |
+| After a rollback of all disks, new backups had lower write IDs than old ones. `expire --keep 1` deleted the backup that was just made, and `restore` chose an old one. | `create` refuses a location that is ahead of the cluster. |
+| A backup that was expired while it ran writes its catalog and then deletes it. In between, `expire --keep 1` deleted all others, which left none. | The newest backup displaces others only if it has its summary. |
+| Two expirations could each delete the backup on which the other relied. | The second is refused. |
+| Two clusters could both find a location empty, and then displace each other's backups. | `create` checks again after it has written its summary. |
+| A backup that began between the listings of locks and of backups counted as interrupted. It lost its summary, and failed at its end. | Locks are listed before and after. |
+| The lock's age was measured on a clock that stops while a host is suspended. | The wall clock counts too. Untested. |
+| An error of the HTTP client quoted an access key ID or a session token that had a line break. | Such credentials are refused. |
+| A caller with the cluster secret could have a node read or replace any file of its user, since location and key were free. | Nodes accept only keys of the layout. |
+| `verify` on a cluster did not check the feature level, so it could call old nodes. | It checks it. Tested by hand. |
+
+K35 remains: a lock is a lease, and no store makes a deletion conditional on another object. An `expire` that pauses for over 2 minutes between its check of the lock and
+a deletion can delete a file that a new backup has reused or copied. It now reports that backup as damaged. If `create` never ignored a lock, one crashed `expire` would stop all backups.
+Keys that no later backup reuses would close the gap, but an interrupted backup could then not be resumed from a listing.
 
 ## Rates
 
