@@ -63,7 +63,7 @@ of another. Its tests of the first two fixes above failed with those fixes undon
 | `verify --delete-damaged` deleted at its end, also the missing and truncated files that a `create` had copied again meanwhile. That damaged the new backup. | It deletes only wrong content, when it finds it. |
 | After a rollback of all disks, new backups had lower write IDs than old ones. `expire --keep 1` deleted the backup that was just made, and `restore` chose an old one. | `create` refuses a location that is ahead of the cluster. |
 | A backup that was expired while it ran writes its catalog and then deletes it. In between, `expire --keep 1` deleted all others, which left none. | The newest backup displaces others only if it has its summary. |
-| Two expirations could each delete the backup on which the other relied. | The second is refused. |
+| Two expirations could each delete the backup on which the other relied. | The second is refused. A first fix checked after its listing, and concurrent commands on a cluster still overlapped. |
 | Two clusters could both find a location empty, and then displace each other's backups. | `create` checks again after it has written its summary. |
 | A backup that began between the listings of locks and of backups counted as interrupted. It lost its summary, and failed at its end. | Locks are listed before and after. |
 | The lock's age was measured on a clock that stops while a host is suspended. | The wall clock counts too. Untested. |

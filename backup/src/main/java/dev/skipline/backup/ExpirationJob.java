@@ -38,12 +38,12 @@ public final class ExpirationJob {
     ObjectStore store = repository.getStore();
     try (RepositoryLock lock =
         new RepositoryLock(store, RepositoryLock.EXPIRATION_PREFIX + UUID.randomUUID())) {
+      // Checked before the listing, in which another expiration could still delete backups.
+      boolean isOnlyExpiration = !lock.isExpirationRunning();
       List<Listing> backups = repository.listBackups(lock.readTime());
       List<Listing> expired = selectBackups(backups, selection);
-      // Each would rely on a backup that the other deletes.
       checkArgument(
-          !lock.isExpirationRunning(),
-          "another `backup expire` is running, or has died within 2 minutes");
+          isOnlyExpiration, "another `backup expire` is running, or has died within 2 minutes");
       List<Listing> kept = backups.stream().filter(backup -> !expired.contains(backup)).toList();
       if (expired.stream()
           .anyMatch(backup ->

@@ -124,6 +124,14 @@ class RepositoryRaceTest {
   }
 
   @Test
+  void expirationDoesNotRelyOnAListingThatOverlappedAnother() throws Exception {
+    store.writeObject("locks/expire-other", new byte[1]);
+    Action endExpiration = () -> store.deleteObject("locks/expire-other");
+    assertThatThrownBy(() -> expireBackups(interleave("list backups/", endExpiration)))
+        .hasMessageContaining("another `backup expire`");
+  }
+
+  @Test
   void backupThatBeginsDuringAnExpirationIsNotTakenForInterrupted() throws Exception {
     Action beginBackup =
         () -> {
