@@ -46,9 +46,9 @@ record LearningTables(CatalogClient catalog) {
         table.schemaName(),
         table.name(),
         table.columns(),
-        (snapshot, user) -> {
-          user.checkPrivilege(User.Privilege.ADMIN);
-          return table.source().listRows(snapshot, user);
+        (snapshot, rights) -> {
+          rights.checkPrivilege(User.Privilege.ADMIN);
+          return table.source().listRows(snapshot, rights);
         });
   }
 

@@ -14,6 +14,8 @@ import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.OverwriteHistory;
 import dev.skipline.catalog.state.PartSets;
 import dev.skipline.catalog.state.Removal;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
@@ -32,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -123,11 +126,47 @@ record SystemTables(CatalogClient catalog, FileClient files) {
           table.schemaName(),
           name,
           columns,
-          (snapshot, user) -> {
-            if (!user.hasPrivilege(User.Privilege.LOAD)) {
-              user.checkPrivilege(User.Privilege.READ);
+          (snapshot, rights) -> {
+            if (!rights.hasPrivilege(User.Privilege.LOAD)) {
+              rights.checkPrivilege(User.Privilege.READ);
             }
-            return table.source().listRows(snapshot, user);
+            return table.source().listRows(snapshot, rights);
+          });
+    }
+
+    /**
+     * Like {@link #buildTable}, but a role with grants gets the rows of the tables that it may read
+     * or change.
+     */
+    VirtualTable buildFilteredTable(
+        String name, Function<R, TableSchema> getTable, Function<CatalogState, Stream<R>> rows) {
+      return new VirtualTable(
+          "system",
+          name,
+          columns,
+          (snapshot, rights) -> {
+            Set<Long> tableIds =
+                snapshot.getTables().values().stream()
+                    .map(Table::schema)
+                    .filter(table ->
+                        Stream.of(
+                                ObjectPrivilege.SELECT,
+                                ObjectPrivilege.INSERT,
+                                ObjectPrivilege.DELETE)
+                            .anyMatch(privilege ->
+                                rights.hasPrivilege(Securable.ofTable(table), privilege)))
+                    .map(TableSchema::id)
+                    .collect(Collectors.toSet());
+            VirtualTable table =
+                tableIds.isEmpty()
+                        || rights.hasPrivilege(User.Privilege.READ)
+                        || rights.hasPrivilege(User.Privilege.LOAD)
+                    ? buildTable(name, rows)
+                    : buildPublicTable(
+                        name,
+                        rows.andThen(
+                            all -> all.filter(row -> tableIds.contains(getTable.apply(row).id()))));
+            return table.source().listRows(snapshot, rights);
           });
     }
 
@@ -266,7 +305,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
                     .map(OverwriteHistory.Overwrite::removedRowCount)
                     .reduce(Long::sum)
                     .orElse(null))
-        .buildTable("loads", SystemTables::streamLoads);
+        .buildFilteredTable("loads", row -> row.table().schema(), SystemTables::streamLoads);
   }
 
   /** A table of its own, so that a query of the loads does not unpack every name. */
@@ -276,8 +315,9 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         .addColumn("table_name", DataType.TEXT, row -> row.owner().tableName())
         .addColumn("load_id", DataType.TEXT, row -> row.owner().load().loadId())
         .addColumn("file_name", DataType.TEXT, FileRow::name)
-        .buildTable(
+        .buildFilteredTable(
             "load_files",
+            row -> row.owner().table().schema(),
             state ->
                 streamLoads(state)
                     .filter(row -> !row.load().removed())
@@ -320,8 +360,9 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         .addColumn(
             "remaining_seconds", DataType.DOUBLE, row -> row.removal().remainingMillis() / 1e3)
         .addColumn("column_name", DataType.TEXT, RemovalRow::findColumnName)
-        .buildTable(
+        .buildFilteredTable(
             "removals",
+            RemovalRow::table,
             state ->
                 state.retained().removals().values().stream()
                     .map(removal ->

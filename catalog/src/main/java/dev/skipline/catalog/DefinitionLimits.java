@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
@@ -55,6 +56,10 @@ final class DefinitionLimits {
     return switch (change) {
       case SchemaChange.ChangeAll all ->
           all.changes().stream().anyMatch(DefinitionLimits::addsDefinition);
+      case SchemaChange.ChangeAccess(AccessChange.ChangeGrants grants) ->
+          !grants.clause().action().isRevocation();
+      case SchemaChange.ChangeAccess(AccessChange.ChangeDefaultGrants grants) ->
+          !grants.clause().action().isRevocation();
       case SchemaChange.AlterProfile profile -> !profile.defaults().isEmpty();
       case SchemaChange.CommentOnRelation comment -> comment.comment() != null;
       case SchemaChange.CommentOnSchema comment -> comment.comment() != null;

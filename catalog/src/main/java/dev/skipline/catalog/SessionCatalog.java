@@ -210,7 +210,9 @@ public final class SessionCatalog implements Catalog {
     DefinitionLimits.checkChange(before, change);
     CatalogCommand command = new CatalogCommand.ChangeSchema(change);
     long timeMillis = System.currentTimeMillis();
-    TransactionRules.StepResult trial = TransactionRules.applyStep(before, command, timeMillis);
+    TransactionRules.StepResult trial =
+        TransactionRules.applyStep(
+            before, CatalogClient.authorizeCommand(command, authorizations), timeMillis);
     boolean isTemporary =
         createsTemporaryTable(change)
             || TransactionStep.listChangedTables(before, trial.state()).stream()

@@ -38,8 +38,8 @@ final class DefinitionParser {
     if (tokens.accept("schema")) {
       return namespaces.parseCreateSchema();
     }
-    if (tokens.accept("user")) {
-      return new UserParser(tokens).parseCreateUser();
+    if (tokens.isAt("user") || tokens.isAt("role")) {
+      return new UserParser(tokens).parseCreateUser(tokens.readLabel().equals("user"));
     }
     if (tokens.accept("workload", "group")) {
       return new UserParser(tokens).parseCreateGroup();
@@ -53,6 +53,9 @@ final class DefinitionParser {
     }
     if (tokens.accept("workload", "group")) {
       return new UserParser(tokens).parseAlterGroup();
+    }
+    if (tokens.accept("default", "privileges")) {
+      return new AccessParser(tokens).parseDefaultPrivileges();
     }
     if (tokens.accept("system", "set")) {
       String name = tokens.readRelationName().toString();
@@ -71,6 +74,11 @@ final class DefinitionParser {
     boolean ifExists = tokens.accept("if", "exists");
     tokens.accept("only");
     RelationName table = tokens.readRelationName();
+    if (tokens.accept("owner", "to")) {
+      return new SqlStatement.ChangeAccess(
+          new AccessStatement.SetRelationOwner(
+              kind, table, ifExists, new AccessParser(tokens).parseRoleName()));
+    }
     SqlStatement.RelationAction action = namespaces.acceptRelationAction();
     if (action != null) {
       return new SqlStatement.AlterRelation(kind, table, ifExists, action);
@@ -87,6 +95,9 @@ final class DefinitionParser {
   }
 
   SqlStatement parseDrop() {
+    if (tokens.accept("owned", "by")) {
+      return new AccessParser(tokens).parseDropOwned();
+    }
     if (tokens.acceptAny("user", "role")) {
       return new SqlStatement.DropUsers(
           tokens.accept("if", "exists"), tokens.readList(tokens::readIdentifier));

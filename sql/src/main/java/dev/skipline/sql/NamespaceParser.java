@@ -41,16 +41,24 @@ final class NamespaceParser {
 
   SqlStatement parseCreateSchema() {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
-    tokens.rejectKeywords("authorization");
+    boolean hasName = !tokens.accept("authorization");
     String name = tokens.readIdentifier();
+    RoleName owner =
+        !hasName
+            ? RoleName.of(name)
+            : tokens.accept("authorization") ? new AccessParser(tokens).parseRoleName() : null;
     if (tokens.isAt(Token.Kind.WORD)) {
       throw tokens.createUnsupportedError("CREATE SCHEMA ... ");
     }
-    return new SqlStatement.CreateSchema(name, ifNotExists);
+    return new SqlStatement.CreateSchema(name, ifNotExists, owner);
   }
 
   SqlStatement parseAlterSchema() {
     String name = tokens.readIdentifier();
+    if (tokens.accept("owner", "to")) {
+      return new SqlStatement.ChangeAccess(
+          new AccessStatement.SetSchemaOwner(name, new AccessParser(tokens).parseRoleName()));
+    }
     if (!tokens.accept("rename", "to")) {
       throw tokens.createUnsupportedError("ALTER SCHEMA ... ");
     }
@@ -76,12 +84,14 @@ final class NamespaceParser {
         name, replaces, columnNames, timeZone, tokens.getTextFrom(first));
   }
 
-  /** Parses an optional WITH, and returns its only option, the time zone. */
+  /** Parses an optional WITH, and returns the time zone. */
   @Nullable String parseViewOptions(RelationKind kind) {
     Map<String, String> options =
         tokens.accept("with") ? OptionParser.parseOptions(tokens) : Map.of();
     for (String option : options.keySet()) {
-      if (!option.equals("timezone")) {
+      // Every view is a security barrier.
+      if (!option.equals("timezone")
+          && !(kind == RelationKind.VIEW && option.equals("security_barrier"))) {
         throw SqlErrors.createUnsupportedError(kind.getSqlName() + " option " + option);
       }
     }

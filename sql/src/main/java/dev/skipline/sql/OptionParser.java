@@ -5,6 +5,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.type.ColumnListText;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Parses the option lists of COPY, EXPLAIN and tables, and the values of SET. */
 final class OptionParser {
@@ -53,7 +54,11 @@ final class OptionParser {
 
   /** Parses {@code name TO value} and its variants, after SET. */
   static SqlStatement.SetSetting parseAssignment(TokenStream tokens, boolean local) {
-    boolean hasKeywordSyntax = tokens.isAt("time") || tokens.isAt("names") || tokens.isAt("schema");
+    boolean hasKeywordSyntax =
+        tokens.isAt("time")
+            || tokens.isAt("names")
+            || tokens.isAt("schema")
+            || (tokens.isAt("role") && !Set.of("=", "to").contains(tokens.peekSymbol(1)));
     String name = parseSettingName(tokens);
     if (!hasKeywordSyntax && !tokens.accept("to")) {
       tokens.expect("=");

@@ -114,8 +114,9 @@ public final class SqlParser {
           case "comment" -> new NamespaceParser(tokens, queries)::parseComment;
           case "restore" -> definitions::parseRestore;
           case "purge" -> definitions::parsePurge;
-          case "grant" -> () -> new UserParser(tokens).parseGrant(false);
-          case "revoke" -> () -> new UserParser(tokens).parseGrant(true);
+          case "grant" -> () -> new AccessParser(tokens).parseGrant(false);
+          case "reassign" -> new AccessParser(tokens)::parseReassign;
+          case "revoke" -> () -> new AccessParser(tokens).parseGrant(true);
           case "set" -> this::parseSet;
           case "reset" ->
               () ->
@@ -159,7 +160,6 @@ public final class SqlParser {
               "load",
               "notify",
               "prepare",
-              "reassign",
               "refresh",
               "reindex",
               "security",
@@ -225,7 +225,7 @@ public final class SqlParser {
     if (tokens.accept("transaction")) {
       return new SqlStatement.SetTransaction(parseTransactionModes(""), true);
     }
-    if (tokens.isAt("role") || tokens.isAt("authorization") || tokens.isAt("constraints")) {
+    if (tokens.isAt("authorization") || tokens.isAt("constraints")) {
       throw tokens.createUnsupportedError("SET ");
     }
     return OptionParser.parseAssignment(tokens, local);

@@ -91,7 +91,8 @@ public sealed interface SqlStatement
       String queryText)
       implements Definition {}
 
-  record CreateSchema(String name, boolean ifNotExists) implements Definition {}
+  record CreateSchema(String name, boolean ifNotExists, @Nullable RoleName owner)
+      implements Definition {}
 
   /** Only an explicit RESTRICT keeps DROP TABLE from dropping the table's materialized views. */
   enum DropBehavior {
@@ -167,14 +168,25 @@ public sealed interface SqlStatement
    * @param groupName empty for DEFAULT
    */
   record UserOptions(
-      @Nullable String password, @Nullable String connectionLimit, @Nullable String groupName) {
+      @Nullable String password,
+      @Nullable String connectionLimit,
+      @Nullable String groupName,
+      @Nullable Boolean canLogin,
+      @Nullable Boolean inherits,
+      @Nullable Boolean isAdministrator) {
     /** Whether it changes more than the password. */
     public boolean needsAdministrator() {
-      return connectionLimit != null || groupName != null;
+      return connectionLimit != null
+          || groupName != null
+          || canLogin != null
+          || inherits != null
+          || isAdministrator != null;
     }
   }
 
-  record CreateUser(String name, UserOptions options) implements Definition {}
+  /** CREATE USER or CREATE ROLE. */
+  record CreateUser(String name, UserOptions options, List<AccessStatement.GrantRoles> memberships)
+      implements Definition {}
 
   /** A null {@code name} is the current user. */
   record AlterUser(@Nullable String name, UserOptions options) implements Definition {}
@@ -201,6 +213,8 @@ public sealed interface SqlStatement
   record AlterPrivileges(
       List<String> names, Set<User.Privilege> granted, Set<User.Privilege> revoked)
       implements Definition {}
+
+  record ChangeAccess(AccessStatement statement) implements Definition {}
 
   record DropUsers(boolean ifExists, List<String> names) implements Definition {}
 

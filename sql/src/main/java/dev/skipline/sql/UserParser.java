@@ -1,13 +1,14 @@
 package dev.skipline.sql;
 
-import com.google.common.base.Ascii;
+import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings.Owner;
-import java.util.EnumSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the statements about users and workload groups, each after the kind of its object. */
@@ -19,13 +20,30 @@ final class UserParser {
     this.tokens = tokens;
   }
 
-  SqlStatement parseCreateUser() {
+  /** Parses the rest of CREATE USER if {@code isUser}, and otherwise of CREATE ROLE. */
+  SqlStatement parseCreateUser(boolean isUser) {
     String name = tokens.readIdentifier();
-    SqlStatement.UserOptions options = parseUserOptions();
-    if (options.password() == null) {
+    List<AccessStatement.GrantRoles> memberships = new ArrayList<>();
+    SqlStatement.UserOptions options =
+        parseUserOptions(isUser, () -> acceptMembership(RoleName.of(name), memberships));
+    if (isUser && options.password() == null) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "PASSWORD 'text' is required");
     }
-    return new SqlStatement.CreateUser(name, options);
+    return new SqlStatement.CreateUser(name, options, memberships);
+  }
+
+  private boolean acceptMembership(RoleName created, List<AccessStatement.GrantRoles> memberships) {
+    AccessParser access = new AccessParser(tokens);
+    if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
+      return memberships.add(
+          new AccessStatement.GrantRoles(
+              AccessChange.Action.GRANT, access.parseRoleNames(), List.of(created)));
+    }
+    AccessChange.Action action =
+        tokens.isAt("admin") ? AccessChange.Action.GRANT_WITH_OPTION : AccessChange.Action.GRANT;
+    return tokens.acceptAny("role", "user", "admin")
+        && memberships.add(
+            new AccessStatement.GrantRoles(action, List.of(created), access.parseRoleNames()));
   }
 
   SqlStatement parseAlterUser() {
@@ -36,11 +54,10 @@ final class UserParser {
     if (tokens.isAt("set") || tokens.isAt("reset")) {
       return parseDefault(Owner.USER, name);
     }
-    SqlStatement.UserOptions options = parseUserOptions();
+    SqlStatement.UserOptions options = parseUserOptions(null, () -> false);
     if (options.password() == null && !options.needsAdministrator()) {
       throw new SqlException(
-          SqlState.SYNTAX_ERROR,
-          "PASSWORD 'text', CONNECTION LIMIT, WORKLOAD GROUP, SET or RESET is required");
+          SqlState.SYNTAX_ERROR, "PASSWORD 'text', another option, SET or RESET is required");
     }
     return new SqlStatement.AlterUser(name, options);
   }
@@ -74,7 +91,9 @@ final class UserParser {
     return new SqlStatement.AlterDefault(owner, name, set.name(), set.value());
   }
 
-  private SqlStatement.UserOptions parseUserOptions() {
+  private SqlStatement.UserOptions parseUserOptions(
+      @Nullable Boolean defaultCanLogin, BooleanSupplier acceptsOtherOption) {
+    Map<String, Boolean> flags = new HashMap<>();
     String password = null;
     String connectionLimit = null;
     String groupName = null;
@@ -87,29 +106,31 @@ final class UserParser {
         connectionLimit = OptionParser.parseValue(tokens);
       } else if (groupName == null && tokens.accept("workload", "group")) {
         groupName = tokens.accept("default") ? "" : tokens.readIdentifier();
-      } else if (!tokens.accept("login")) {
+      } else if (!acceptFlag(flags)
+          && !tokens.acceptAny("nocreatedb", "nocreaterole", "noreplication", "nobypassrls")
+          && !acceptsOtherOption.getAsBoolean()) {
         throw tokens.createUnsupportedError("user option ");
       }
     }
-    return new SqlStatement.UserOptions(password, connectionLimit, groupName);
+    return new SqlStatement.UserOptions(
+        password,
+        connectionLimit,
+        groupName,
+        flags.containsKey("login") ? flags.get("login") : defaultCanLogin,
+        flags.get("inherit"),
+        flags.get("superuser"));
   }
 
-  /** Parses what follows GRANT, or REVOKE if it {@code revokes}. */
-  SqlStatement parseGrant(boolean revokes) {
-    Set<User.Privilege> privileges = EnumSet.noneOf(User.Privilege.class);
-    do {
-      String name = tokens.peekSymbol(0);
-      if (!tokens.acceptAny("read", "load", "admin") || tokens.isAt("on")) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "the privileges are READ, LOAD and ADMIN and apply to all tables, as in GRANT READ TO name");
+  private boolean acceptFlag(Map<String, Boolean> flags) {
+    for (String name : List.of("login", "inherit", "superuser")) {
+      boolean isSet = tokens.isAt(name);
+      if (tokens.acceptAny(name, "no" + name)) {
+        if (flags.put(name, isSet) != null) {
+          throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
+        }
+        return true;
       }
-      privileges.add(User.Privilege.valueOf(Ascii.toUpperCase(name)));
-    } while (tokens.accept(","));
-    tokens.expect(revokes ? "from" : "to");
-    return new SqlStatement.AlterPrivileges(
-        tokens.readList(tokens::readIdentifier),
-        revokes ? Set.of() : privileges,
-        revokes ? privileges : Set.of());
+    }
+    return false;
   }
 }

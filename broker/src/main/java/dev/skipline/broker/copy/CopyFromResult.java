@@ -8,7 +8,6 @@ import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
-import dev.skipline.core.schema.User;
 import dev.skipline.ingest.coordinator.OverwriteOptions;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlStatement;
@@ -34,12 +33,13 @@ public final class CopyFromResult implements StatementResult.CopyIn {
     this.statement = statement;
     transaction.checkWritable();
     table = processor.getTable(copy.table());
-    InsertExecutor.authorizeLoad(table, statement);
-    if (OverwriteOptions.isOverwrite(copy.options())) {
-      statement.getContext().addAuthorization(statement.authorizeChange(User.Privilege.ADMIN));
-    }
-    statement.releaseSnapshot();
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
+    InsertExecutor.authorizeLoad(
+        table,
+        columns.isEmpty() ? table.columns() : columns,
+        OverwriteOptions.isOverwrite(copy.options()),
+        statement);
+    statement.releaseSnapshot();
     options = new HashMap<>(copy.options());
     options.putIfAbsent("timezone", statement.getSettings().getTimeZone().getId());
     load = transaction.joinLoad(table, columns.isEmpty() ? table.columns() : columns);

@@ -6,10 +6,13 @@ import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.broker.transaction.Transaction;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Permission;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
-import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.WideDecimals;
 import dev.skipline.core.vector.BatchCursor;
@@ -48,15 +51,26 @@ public record InsertExecutor(
         : TableDefinitions.resolveColumns(table.columns(), insert.columnNames());
   }
 
-  /** Checks that the user may add rows to {@code table}, and has the commit check that again. */
-  static void authorizeLoad(TableSchema table, RunningStatement statement) {
-    statement
-        .getContext()
-        .addAuthorization(
-            statement.authorizeChange(
-                table.isTemporary()
-                    ? User.Privilege.READ
-                    : LoadSettings.of(statement.getSettings()).getRequiredPrivilege()));
+  /**
+   * Checks that the role may add rows to {@code columns}, and has the commit check that again.
+   * Replacing a load or a time range also removes rows.
+   */
+  static void authorizeLoad(
+      TableSchema table, List<Column> columns, boolean isOverwrite, RunningStatement statement) {
+    Securable object = Securable.ofTable(table);
+    List<Requirement> requirements = new ArrayList<>();
+    requirements.add(
+        statement.getRights().hasPrivilege(object, ObjectPrivilege.INSERT)
+            ? Requirement.of(object, ObjectPrivilege.INSERT)
+            : new Requirement(
+                object,
+                columns.stream()
+                    .map(column -> new Permission(ObjectPrivilege.INSERT, column.id()))
+                    .toList()));
+    if (isOverwrite || LoadSettings.of(statement.getSettings()).replacesLoads()) {
+      requirements.add(Requirement.of(object, ObjectPrivilege.DELETE));
+    }
+    statement.getContext().addAuthorization(statement.authorizeRequirements(requirements));
   }
 
   /** Returns the command tag. */
@@ -65,7 +79,13 @@ public record InsertExecutor(
     Transaction.checkUpgraded(statement.getDatabase(), "INSERT");
     TableSchema table = processor.getTable(insert.table());
     Function<BindContext, BoundQuery> binder = createBinder(insert, processor);
-    authorizeLoad(table, statement);
+    List<Column> columns = listTargets(insert, table);
+    if (!statement.getRights().hasPrivilege(Securable.ofTable(table), ObjectPrivilege.INSERT)) {
+      // Only the leading columns that get a value need a privilege.
+      columns =
+          columns.subList(0, Math.max(1, processor.checkQuery(binder, parameters).names().size()));
+    }
+    authorizeLoad(table, columns, false, statement);
     if (insert.readsRelations()) {
       recordCopy(binder, parameters);
     }
@@ -124,7 +144,7 @@ public record InsertExecutor(
     if (table == null || !create.hasData()) {
       return CREATE_TAG;
     }
-    authorizeLoad(table, statement);
+    // The rows commit with the table, whose creation is authorized.
     List<Column> targets = new ArrayList<>(table.columns());
     columns.stream()
         .filter(MeasuredRows::isMeasured)

@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** SET and RESET of session defaults. Any user may change their own. */
 record AlterDefaultTask(SqlStatement.AlterDefault statement) implements DefinitionTask {
-  /** Settings of one transaction or load; as defaults they would apply to every one. */
+  /** Settings of one session, transaction or load; as defaults they would apply to every one. */
   private static final Set<Setting> SESSION_ONLY_SETTINGS =
       Set.of(
           Setting.LOAD_ID,
           Setting.REPLACE_LOAD_ID,
           Setting.REPLACE_LOAD_IDS,
+          Setting.ROLE,
           Setting.TIME_ZONE_RULES,
           Setting.TRANSACTION_ISOLATION,
           Setting.TRANSACTION_READ_ONLY);

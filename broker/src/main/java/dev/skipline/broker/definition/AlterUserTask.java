@@ -33,6 +33,6 @@ record AlterUserTask(SqlStatement.AlterUser statement) implements DefinitionTask
     SchemaChange change =
         new SchemaChange.AlterUser(user.name(), user.id(), verifier, Set.of(), Set.of());
     return context.prepareChanges(
-        UserDefinitions.addOptionChanges(change, user.name(), statement.options()));
+        UserDefinitions.addOptionChanges(change, user, statement.options(), context));
   }
 }

@@ -1,10 +1,12 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlStatement;
+import java.util.List;
 
 /** CREATE SCHEMA. */
 record CreateSchemaTask(SqlStatement.CreateSchema statement) implements DefinitionTask {
@@ -16,8 +18,16 @@ record CreateSchemaTask(SqlStatement.CreateSchema statement) implements Definiti
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     checkNewName(statement.name());
+    SchemaChange change = new SchemaChange.CreateSchema(statement.name(), statement.ifNotExists());
     return context.prepareNamespaceChange(
-        new SchemaChange.CreateSchema(statement.name(), statement.ifNotExists()));
+        statement.owner() == null
+            ? change
+            : new SchemaChange.ChangeAll(
+                List.of(
+                    change,
+                    new SchemaChange.ChangeAccess(
+                        new AccessChange.InitializeSchema(
+                            statement.name(), context.resolveRoleName(statement.owner()))))));
   }
 
   static void checkNewName(String name) {

@@ -1,11 +1,14 @@
 package dev.skipline.broker.definition;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.planner.database.SessionDatabase;
+import dev.skipline.sql.RoleName;
 import java.util.Collection;
 import java.util.List;
 
@@ -13,6 +16,11 @@ import java.util.List;
 record DefinitionContext(QueryProcessor processor, SessionDatabase database) {
   String getUserName() {
     return processor.getUser().name();
+  }
+
+  String resolveRoleName(RoleName role) {
+    return requireNonNullElse(
+        role.name(), role.isSessionUser() ? processor.getLoginUser().name() : getUserName());
   }
 
   Namespace getNamespace() {

@@ -2,16 +2,16 @@ package dev.skipline.broker.definition;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skipline.broker.pgcatalog.CatalogRelation;
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.broker.transaction.DefinitionKind;
+import dev.skipline.core.access.Requirement;
 import dev.skipline.core.schema.Authorization;
-import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.sql.AccessStatement;
 import dev.skipline.sql.RelationKind;
-import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlStatement;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,37 +31,21 @@ public final class DefinitionExecutor {
   /** Checks the statement, collects its changes and returns its command tag. */
   public String resolveDefinition(SqlStatement.Definition definition) {
     DefinitionTask task = createTask(definition);
+    DefinitionContext context = new DefinitionContext(processor, statement.getDatabase());
+    List<Requirement> requirements =
+        statement.getRights().isAdministrator() || !context.supportsNamespaces()
+            ? null
+            : new DefinitionRequirements(context).listRequirements(definition);
     authorization =
-        statement.authorizeChange(
-            changesOnlyTemporaryTables(definition)
-                ? User.Privilege.READ
-                : task.getRequiredPrivilege(statement.getUser().name()));
-    pending = task.resolveChange(new DefinitionContext(processor, statement.getDatabase()));
+        requirements == null
+            ? statement.authorizeChange(task.getRequiredPrivilege(statement.getUser().name()))
+            : statement.authorizeRequirements(requirements);
+    pending = task.resolveChange(context);
     return task.getCommandTag();
   }
 
-  private boolean changesOnlyTemporaryTables(SqlStatement.Definition definition) {
-    return switch (definition) {
-      case SqlStatement.CreateTable create -> create.name().isTemporary();
-      case SqlStatement.CreateIndex create -> isTemporary(create.table(), false);
-      case SqlStatement.AlterRelation alter -> isTemporary(alter.name(), false);
-      case SqlStatement.AlterTable alter -> isTemporary(alter.table(), false);
-      case SqlStatement.Truncate(var names) ->
-          names.stream().allMatch(name -> isTemporary(name, false));
-      case SqlStatement.DropRelations drop ->
-          drop.names().stream().allMatch(name -> isTemporary(name, drop.ifExists()));
-      default -> false;
-    };
-  }
-
-  private boolean isTemporary(RelationName name, boolean resultIfAbsent) {
-    CatalogRelation relation = processor.getCatalog().findRelation(name);
-    return relation == null ? resultIfAbsent : relation.getFullName().isTemporary();
-  }
-
   public void commitChanges(QueryContext context) {
-    context.addAuthorization(requireNonNull(authorization));
-    pending.commitChange(context);
+    context.runAuthorized(requireNonNull(authorization), () -> pending.commitChange(context));
   }
 
   public static DefinitionKind classifyDefinition(SqlStatement.Definition definition) {
@@ -107,6 +91,7 @@ public final class DefinitionExecutor {
 
       case SqlStatement.AlterTable alter -> new AlterTableTask(alter);
       case SqlStatement.AlterUser alter -> new AlterUserTask(alter);
+      case SqlStatement.ChangeAccess(AccessStatement access) -> new ChangeAccessTask(access);
       case SqlStatement.CommentOnColumn comment -> new CommentOnColumnTask(comment);
       case SqlStatement.CommentOnRelation comment -> new CommentOnRelationTask(comment);
       case SqlStatement.CommentOnSchema comment -> new CommentOnSchemaTask(comment);

@@ -9,6 +9,7 @@ interface DefinitionTask {
 
   /**
    * Returns the privilege that {@code userName} needs, or null if any user may run the statement.
+   * {@link DefinitionRequirements} lists what ownership and grants allow instead.
    */
   default User.@Nullable Privilege getRequiredPrivilege(String userName) {
     return User.Privilege.ADMIN;

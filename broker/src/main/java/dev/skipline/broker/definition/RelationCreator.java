@@ -49,8 +49,7 @@ record RelationCreator(DefinitionContext context) {
       Transaction.checkUpgraded(context.database(), "a temporary table");
       return name;
     }
-    String schemaName = name.schema() != null ? name.schema() : chooseSchema();
-    context.getNamespace().checkSchema(schemaName);
+    String schemaName = resolveSchema(name);
     RelationFinder.checkUserSchema(schemaName);
     if (name.name().startsWith("pg_")) {
       throw SqlException.of(
@@ -64,6 +63,13 @@ record RelationCreator(DefinitionContext context) {
           name.name());
     }
     return resolved;
+  }
+
+  /** Returns the existing schema in which {@code name} would be created. */
+  String resolveSchema(RelationName name) {
+    String schemaName = name.schema() != null ? name.schema() : chooseSchema();
+    context.getNamespace().checkSchema(schemaName);
+    return schemaName;
   }
 
   private String chooseSchema() {

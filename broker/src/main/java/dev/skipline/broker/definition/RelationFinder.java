@@ -20,6 +20,7 @@ record RelationFinder(DefinitionContext context) {
    */
   @Nullable CatalogRelation findRelation(
       RelationName name, @Nullable RelationKind kind, boolean ifExists) {
+    context.processor().getRights().checkSchemaUsage(name.schema());
     CatalogRelation relation = context.processor().getCatalog().findRelation(name);
     if (relation == null) {
       if (ifExists) {
@@ -34,6 +35,7 @@ record RelationFinder(DefinitionContext context) {
           kind == null ? "relation" : kind.getSqlName(),
           name);
     }
+
     if (kind != null && relation.kind() != kind) {
       throw SqlException.of(
           SqlState.WRONG_OBJECT_TYPE,

@@ -1,5 +1,6 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
@@ -33,6 +34,7 @@ record RenameSchemaTask(SqlStatement.RenameSchema statement) implements Definiti
     CreateSchemaTask.checkNewName(newName);
     List<SchemaChange> changes = new ArrayList<>();
     changes.add(new SchemaChange.CreateSchema(newName, false));
+    changes.add(new SchemaChange.ChangeAccess(new AccessChange.CopySchemaAccess(name, newName)));
     changes.add(new SchemaChange.CommentOnSchema(newName, namespace.schemaComments().get(name)));
     for (String storedName : listMovableNames(context)) {
       if (namespace.getSchemaName(storedName).equals(name)) {

@@ -1,5 +1,6 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -11,6 +12,7 @@ import dev.skipline.sql.SqlStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the users and options that statements about users name. */
@@ -50,8 +52,29 @@ final class UserDefinitions {
 
   /** Returns {@code change}, followed by the changes for all {@code options} but the password. */
   static List<SchemaChange> addOptionChanges(
-      SchemaChange change, String userName, SqlStatement.UserOptions options) {
+      SchemaChange change, User user, SqlStatement.UserOptions options, DefinitionContext context) {
+    String userName = user.name();
     List<SchemaChange> changes = new ArrayList<>(List.of(change));
+    if (options.isAdministrator() != null) {
+      Set<User.Privilege> admin = Set.of(User.Privilege.ADMIN);
+      changes.add(
+          new SchemaChange.AlterUser(
+              userName,
+              user.id(),
+              null,
+              options.isAdministrator() ? admin : Set.of(),
+              options.isAdministrator() ? Set.of() : admin));
+    }
+    // Until an upgrade ends, every role has LOGIN and INHERIT.
+    if (Boolean.FALSE.equals(options.canLogin()) || Boolean.FALSE.equals(options.inherits())) {
+      context.checkSupportsNamespaces();
+    }
+    if (context.supportsNamespaces()
+        && (options.canLogin() != null || options.inherits() != null)) {
+      changes.add(
+          new SchemaChange.ChangeAccess(
+              new AccessChange.AlterRole(userName, options.canLogin(), options.inherits())));
+    }
     if (options.connectionLimit() != null) {
       Map<Limit, Integer> limits =
           Map.of(Limit.CONNECTION_LIMIT, WorkloadDefinitions.parseLimit(options.connectionLimit()));

@@ -201,7 +201,7 @@ public final class CatalogFunctions {
     return relation == null ? null : body.apply(relation);
   }
 
-  private long resolveOid(String oidOrName) {
+  long resolveOid(String oidOrName) {
     Long oid = findOid(oidOrName);
     if (oid == null) {
       throw SqlErrors.createUndefinedRelationError(oidOrName);

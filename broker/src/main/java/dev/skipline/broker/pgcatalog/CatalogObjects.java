@@ -6,8 +6,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import dev.skipline.core.access.AccessControl;
+import dev.skipline.core.access.ObjectAccess;
+import dev.skipline.core.access.Rights;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
@@ -38,10 +43,14 @@ public final class CatalogObjects {
 
   public static final long DATABASE_OID = 5;
 
-  /** A role without login that owns every object, as objects have no owners of their own. */
+  /** That of {@link AccessControl#ADMINISTRATORS}. */
   static final long OWNER_OID = 6171;
 
-  static final String OWNER_NAME = "pg_database_owner";
+  /** The predefined roles whose members have a cluster-wide privilege. */
+  static final Map<User.Privilege, String> PRIVILEGE_ROLES =
+      ImmutableMap.of(
+          User.Privilege.READ, "pg_read_all_data", User.Privilege.LOAD, "pg_load_all_data");
+
   private static final Map<String, Long> FIXED_SCHEMA_OIDS =
       ImmutableMap.of(
           RelationName.CATALOG_SCHEMA,
@@ -72,7 +81,8 @@ public final class CatalogObjects {
   private final Snapshot snapshot;
   private final Namespace namespace;
   private final BiMap<String, Long> schemaOids = HashBiMap.create(FIXED_SCHEMA_OIDS);
-  private final User user;
+  private final Rights rights;
+  private final BiMap<String, Long> roleOids = HashBiMap.create();
   private final SearchPath searchPath;
   private final BiFunction<Table, Projection.Rollup, Optional<String>> viewZoneFinder;
   private final Map<Long, CatalogRelation> relationsByOid = new LinkedHashMap<>();
@@ -81,14 +91,14 @@ public final class CatalogObjects {
   /** {@code viewDescriber} returns the columns of a materialized view. */
   public CatalogObjects(
       Snapshot snapshot,
-      User user,
+      Rights rights,
       SearchPath searchPath,
       Collection<ComputedTable> computedTables,
       BiFunction<Table, Projection.Rollup, List<Column>> viewDescriber,
       BiFunction<Table, Projection.Rollup, Optional<String>> viewZoneFinder) {
     this.viewZoneFinder = viewZoneFinder;
     this.snapshot = snapshot;
-    this.user = user;
+    this.rights = rights;
     this.searchPath = searchPath;
     namespace = snapshot.getNamespace();
     for (String name : namespace.schemas()) {
@@ -197,6 +207,39 @@ public final class CatalogObjects {
     return snapshot.getUsers().values().stream();
   }
 
+  /** Returns the rights of a role in the snapshot, or throws UNDEFINED_OBJECT. */
+  public Rights resolveRights(String roleName) {
+    return Rights.ofAdministrators(snapshot.getUsers(), namespace).resolveRole(roleName);
+  }
+
+  /** Returns the OIDs of the stored and predefined roles, which the first call derives. */
+  BiMap<String, Long> getRoleOids() {
+    if (roleOids.isEmpty()) {
+      roleOids.put(AccessControl.ADMINISTRATORS, OWNER_OID);
+      for (String name : Iterables.concat(PRIVILEGE_ROLES.values(), snapshot.getUsers().keySet())) {
+        roleOids.computeIfAbsent(name, _ -> findFreeOid(deriveOid(name), roleOids.values()));
+      }
+    }
+    return roleOids;
+  }
+
+  AccessControl getAccessControl() {
+    return namespace.access();
+  }
+
+  ObjectAccess getAccess(CatalogRelation relation) {
+    if (relation.getFullName().isTemporary()) {
+      return ObjectAccess.createDefault(Securable.Kind.RELATION, rights.getUser().name());
+    }
+    return relation.isComputed()
+        ? AccessControl.SYSTEM_RELATION
+        : namespace.access().getAccess(relation.getSecurable());
+  }
+
+  ObjectAccess getSchemaAccess(String name) {
+    return namespace.access().getAccess(Securable.ofSchema(name));
+  }
+
   BiMap<String, Long> getSchemaOids() {
     return schemaOids;
   }
@@ -222,9 +265,18 @@ public final class CatalogObjects {
     return byNumber;
   }
 
-  /** Returns the query of a view. It may have literals, which only a user with READ can see. */
+  /**
+   * Returns the query of a view. It may have literals, so the role must own it or be able to read
+   * all its sources.
+   */
   @Nullable String formatQuery(CatalogRelation relation) {
-    return user.hasPrivilege(User.Privilege.READ)
+    Stream<CatalogRelation> sources =
+        relation.view() != null
+            ? relation.view().sources().stream().map(this::getSource)
+            : Stream.ofNullable(relation.table()).map(_ -> getBaseTable(relation));
+    return rights.isOwner(relation.getSecurable())
+            || Stream.concat(Stream.of(relation), sources)
+                .allMatch(each -> each.isComputed() || rights.canReadAll(each.getSecurable()))
         ? new ViewFormatter(this).formatQuery(relation)
         : null;
   }

@@ -2,6 +2,7 @@ package dev.skipline.broker.pgcatalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
@@ -55,6 +56,19 @@ public record CatalogRelation(
 
   public RelationName getFullName() {
     return new RelationName(schema, name);
+  }
+
+  /** A computed table has the key 0, which no stored relation has. */
+  public Securable getSecurable() {
+    if (projection != null) {
+      return Securable.ofProjection(getTableSchema(), projection);
+    }
+    return new Securable(
+        Securable.Kind.RELATION, getFullName().getStoredName(), findCommentKey().orElse(0L));
+  }
+
+  boolean isComputed() {
+    return table == null && view == null;
   }
 
   Optional<Long> findCommentKey() {

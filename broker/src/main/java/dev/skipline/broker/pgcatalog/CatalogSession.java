@@ -1,5 +1,6 @@
 package dev.skipline.broker.pgcatalog;
 
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.planner.database.Snapshot;
@@ -11,8 +12,10 @@ public interface CatalogSession {
 
   CatalogObjects getCatalog();
 
-  /** Returns the session's user with its current privileges. */
+  /** Returns the role of SET ROLE, or else the session's user. */
   User getUser();
+
+  Rights getRights();
 
   WorkloadSettings getWorkloadSettings();
 

@@ -32,7 +32,7 @@ public record ComputedTable(
         table.schemaName(),
         table.name(),
         table.columns(),
-        session -> table.source().listRows(session.getSnapshot(), session.getUser()));
+        session -> table.source().listRows(session.getSnapshot(), session.getRights()));
   }
 
   /**

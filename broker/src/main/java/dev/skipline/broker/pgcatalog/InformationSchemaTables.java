@@ -30,8 +30,11 @@ public final class InformationSchemaTables {
                 session
                     .getCatalog()
                     .streamSchemaNames()
-                    .map(
-                        name -> createRow(RelationName.DATABASE, name, CatalogObjects.OWNER_NAME))),
+                    .map(name ->
+                        createRow(
+                            RelationName.DATABASE,
+                            name,
+                            session.getCatalog().getSchemaAccess(name).owner()))),
         ComputedTable.define(
             SCHEMA,
             "tables",

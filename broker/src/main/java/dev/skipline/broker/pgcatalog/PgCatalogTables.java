@@ -8,9 +8,12 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import com.google.common.io.Resources;
+import dev.skipline.core.access.AccessControl;
+import dev.skipline.core.access.ObjectAccess;
+import dev.skipline.core.access.Permission;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.core.schema.User;
-import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.type.PostgresType;
 import dev.skipline.sql.Identifiers;
 import dev.skipline.sql.RelationKind;
@@ -40,6 +43,7 @@ public final class PgCatalogTables {
     tables.addAll(listRelationViews());
     tables.addAll(listGlobalTables());
     tables.addAll(DependencyTables.listTables());
+    tables.addAll(AccessTables.listTables());
     try {
       Splitter.on('\n')
           .omitEmptyStrings()
@@ -80,7 +84,10 @@ public final class PgCatalogTables {
             attoptions text[], attfdwoptions text[], attalign text = i,
             atthasmissing bool = f, attmissingval text
             """,
-            catalog -> catalog.streamRelations().flatMap(PgCatalogTables::describeColumns)),
+            catalog ->
+                catalog
+                    .streamRelations()
+                    .flatMap(relation -> describeColumns(relation, catalog.getAccess(relation)))),
         defineTable(
             "pg_index",
             """
@@ -109,7 +116,7 @@ public final class PgCatalogTables {
                         createRow(
                             table.schema(),
                             table.name(),
-                            CatalogObjects.OWNER_NAME,
+                            catalog.getAccess(table).owner(),
                             null,
                             hasIndex(table)))),
         defineTable(
@@ -130,7 +137,7 @@ public final class PgCatalogTables {
                         createRow(
                             view.schema(),
                             view.name(),
-                            CatalogObjects.OWNER_NAME,
+                            catalog.getAccess(view).owner(),
                             catalog.formatQuery(view)))),
         defineTable(
             "pg_matviews",
@@ -142,7 +149,7 @@ public final class PgCatalogTables {
                         createRow(
                             view.schema(),
                             view.name(),
-                            CatalogObjects.OWNER_NAME,
+                            catalog.getAccess(view).owner(),
                             requireNonNull(view.projection()).ready(),
                             catalog.formatQuery(view)))),
         defineTable(
@@ -168,35 +175,24 @@ public final class PgCatalogTables {
     return List.of(
         defineTable(
             "pg_namespace",
-            "oid oid, nspname name, nspowner oid = 6171, nspacl text[]",
+            "oid oid, nspname name, nspowner oid, nspacl text[]",
             catalog ->
                 catalog
                     .streamSchemaNames()
-                    .map(name -> createRow(catalog.getSchemaOids().get(name), name))),
+                    .map(name ->
+                        createRow(
+                            catalog.getSchemaOids().get(name),
+                            name,
+                            catalog.getRoleOids().get(catalog.getSchemaAccess(name).owner()),
+                            Namespace.SYSTEM_SCHEMAS.contains(name)
+                                    || name.equals(Namespace.TEMPORARY_SCHEMA)
+                                ? null
+                                : AclFormatter.formatObjectAcl(
+                                    catalog.getSchemaAccess(name), Securable.Kind.SCHEMA)))),
         defineTable(
             "pg_description",
             "objoid oid, classoid oid, objsubid int, description text",
             PgCatalogTables::describeComments),
-        ComputedTable.define(
-            RelationName.CATALOG_SCHEMA,
-            "pg_roles",
-            """
-            oid oid, rolname name, rolsuper bool, rolcanlogin bool, rolconnlimit int = -1,
-            rolinherit bool = t, rolcreaterole bool = f, rolcreatedb bool = f,
-            rolreplication bool = f, rolvaliduntil timestamptz, rolbypassrls bool = f
-            """,
-            PgCatalogTables::describeRoles),
-        defineTable(
-            "pg_user",
-            "usename name, usesysid oid, usesuper bool, usecreatedb bool = f",
-            catalog ->
-                catalog
-                    .streamUsers()
-                    .map(user ->
-                        createRow(
-                            user.name(),
-                            CatalogObjects.deriveOid(user.name()),
-                            user.hasPrivilege(User.Privilege.ADMIN)))),
         defineTable(
             "pg_type",
             """
@@ -218,12 +214,23 @@ public final class PgCatalogTables {
         defineTable(
             "pg_database",
             """
-            datname name, datdba oid, oid oid = 5, encoding int = 6, datlocprovider text = c,
+            datname name, datdba oid, datacl text[],
+            oid oid = 5, encoding int = 6, datlocprovider text = c,
             datistemplate bool = f, datallowconn bool = t, datconnlimit int = -1,
-            dattablespace oid = 1663, datcollate text = C, datctype text = C, daticulocale text,
-            datacl text[]
+            dattablespace oid = 1663, datcollate text = C, datctype text = C, daticulocale text
             """,
-            _ -> Stream.of(createRow(RelationName.DATABASE, CatalogObjects.OWNER_OID))),
+            catalog ->
+                Stream.of(
+                    createRow(
+                        RelationName.DATABASE,
+                        CatalogObjects.OWNER_OID,
+                        catalog
+                                .getAccessControl()
+                                .database()
+                                .equals(AccessControl.INITIAL.database())
+                            ? null
+                            : AclFormatter.formatItems(
+                                catalog.getAccessControl().database(), Permission.WHOLE_OBJECT)))),
         defineTable(
             "pg_get_keywords",
             "word text",
@@ -255,24 +262,6 @@ public final class PgCatalogTables {
                             entry.getValue()))));
   }
 
-  private static Stream<List<@Nullable Object>> describeRoles(CatalogSession session) {
-    return Stream.concat(
-        Stream.of(createRow(CatalogObjects.OWNER_OID, CatalogObjects.OWNER_NAME, false, false)),
-        session
-            .getCatalog()
-            .streamUsers()
-            .map(user ->
-                createRow(
-                    CatalogObjects.deriveOid(user.name()),
-                    user.name(),
-                    user.hasPrivilege(User.Privilege.ADMIN),
-                    true,
-                    session
-                        .getWorkloadSettings()
-                        .getUserProfile(user.name())
-                        .getLimit(WorkloadSettings.Limit.CONNECTION_LIMIT))));
-  }
-
   private static List<@Nullable Object> describeRelation(
       CatalogRelation relation, CatalogObjects catalog) {
     long methodOid =
@@ -286,15 +275,19 @@ public final class PgCatalogTables {
         relation.name(),
         catalog.getSchemaOids().get(relation.schema()),
         relation.kind().getCatalogCode(),
-        CatalogObjects.OWNER_OID,
+        catalog.getRoleOids().get(catalog.getAccess(relation).owner()),
         methodOid,
         (double) (float) relation.getRowCount(),
         hasIndex(relation),
         relation.columns().get().size(),
-        relation.listOptions());
+        relation.listOptions(),
+        relation.kind() == RelationKind.INDEX || relation.isComputed()
+            ? null
+            : AclFormatter.formatObjectAcl(catalog.getAccess(relation), Securable.Kind.RELATION));
   }
 
-  private static Stream<List<@Nullable Object>> describeColumns(CatalogRelation relation) {
+  private static Stream<List<@Nullable Object>> describeColumns(
+      CatalogRelation relation, ObjectAccess access) {
     return Streams.mapWithIndex(
         relation.columns().get().stream(),
         (column, index) ->
@@ -306,7 +299,8 @@ public final class PgCatalogTables {
                 index + 1,
                 requireNonNullElse(
                     column.fractionDigits(), PostgresType.getModifier(column.type())),
-                column.rejectsNulls()));
+                column.rejectsNulls(),
+                AclFormatter.formatColumnAcl(access, column.id())));
   }
 
   private static List<@Nullable Object> describeIndex(

@@ -6,6 +6,8 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import dev.skipline.broker.settings.SettingValues;
 import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.type.DataType;
@@ -46,6 +48,11 @@ public record ExplainCommand(boolean analyze, boolean json) {
       Supplier<QueryProcessor.PlannedQuery> planner, RunningStatement statement) {
     QueryStatistics statistics = statement.getContext().getStatistics();
     QueryProcessor.PlannedQuery query = planner.get();
+    if (statistics.isRestricted()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: EXPLAIN of a view needs the SELECT privilege on everything that it reads");
+    }
     Map<String, Object> figures = new LinkedHashMap<>();
     if (analyze) {
       figures.put("load_version", statement.getLoadVersion());

@@ -11,6 +11,7 @@ import dev.skipline.broker.pgcatalog.UtilityFunctions;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
@@ -93,7 +94,11 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
         statement
             .getSettings()
             .getSearchPath()
-            .resolveSchemas(statement.getUser().name(), snapshot.getNamespace()::hasSchema);
+            .resolveSchemas(
+                statement.getUser().name(),
+                name ->
+                    snapshot.getNamespace().hasSchema(name)
+                        && statement.getRights().canUseSchema(name));
     executes = mode != StageScheduler.Mode.EXPLAIN;
     scheduler =
         new StageScheduler(
@@ -288,14 +293,20 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     return null;
   }
 
+  public User getLoginUser() {
+    return statement.getLoginUser();
+  }
+
   public SpillSpace getSpillSpace() {
     return environment.getSpillSpace();
   }
 
   /** Returns the definition of a table, or throws. */
   public TableSchema getTable(RelationName name) {
+    getRights().checkSchemaUsage(name.schema());
     NamedRelation relation = findRelation(name);
     if (relation instanceof NamedRelation.Stored stored) {
+
       return stored.table().schema();
     }
     if (relation instanceof NamedRelation.StoredView) {
@@ -305,8 +316,13 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   }
 
   @Override
-  public void checkReadPrivilege() {
-    getUser().checkPrivilege(User.Privilege.READ);
+  public Rights getRights() {
+    return statement.getRights();
+  }
+
+  @Override
+  public void markRestricted() {
+    statement.getContext().getStatistics().markRestricted();
   }
 
   private Batch readComputedTable(ComputedTable table) {
@@ -352,7 +368,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       catalog =
           new CatalogObjects(
               snapshot,
-              getUser(),
+              getRights(),
               searchPath,
               environment.getComputedTables().values(),
               this::describeView,

@@ -72,11 +72,13 @@ final class QueryHistory {
                     streamRunning(),
                     IntStream.range(0, CAPACITY).mapToObj(finished::get).filter(Objects::nonNull))
                 .filter(record -> caller.mayAccess(record.user()))
-                .map(QueryHistory::describeRecord));
+                .map(record -> describeRecord(record, caller.isAdministrator())));
   }
 
-  private static List<@Nullable Object> describeRecord(QueryRecord record) {
-    QueryStatistics statistics = record.statistics();
+  private static List<@Nullable Object> describeRecord(
+      QueryRecord record, boolean isAdministrator) {
+    QueryStatistics statistics =
+        isAdministrator ? record.statistics() : record.statistics().redactFigures();
     StageProfile.Request slowest = statistics.findSlowestRequest().orElse(null);
     String state =
         switch (record.sqlState()) {

@@ -39,8 +39,9 @@ final class SessionFunctions {
       case "load_version" -> BrokerFunction.of(BIGINT, _ -> statement.getLoadVersion());
       case "version" ->
           BrokerFunction.of(TEXT, _ -> "PostgreSQL " + Setting.SERVER_VERSION.getDefaultValue());
-      case "current_user", "current_role", "user", "session_user" ->
-          BrokerFunction.of(TEXT, _ -> session.loginUser.name());
+      case "current_user", "current_role", "user" ->
+          BrokerFunction.of(TEXT, _ -> statement.getUser().name());
+      case "session_user" -> BrokerFunction.of(TEXT, _ -> session.loginUser.name());
       case "current_database", "current_catalog" ->
           BrokerFunction.of(TEXT, _ -> RelationName.DATABASE);
       case "current_schema" ->
@@ -53,9 +54,7 @@ final class SessionFunctions {
       case "set_config" ->
           BrokerFunction.of(
                   TEXT,
-                  arguments ->
-                      session.changeSetting(
-                          arguments.getText(0), arguments.getText(1), arguments.getLong(2) != 0),
+                  arguments -> changeSetting(arguments, session, statement),
                   TEXT,
                   TEXT,
                   BOOLEAN)
@@ -95,6 +94,16 @@ final class SessionFunctions {
           BrokerFunction.of(DOUBLE, _ -> ThreadLocalRandom.current().nextDouble()).asVolatile();
       default -> null;
     };
+  }
+
+  private static String changeSetting(
+      BrokerFunction.Arguments arguments, SqlSession session, RunningStatement statement) {
+    String name = arguments.getText(0);
+    String value = arguments.getText(1);
+    if (Setting.getByName(name) == Setting.ROLE && !value.equals(Setting.ROLE.getDefaultValue())) {
+      var _ = statement.getRights().resolveUser(session.loginUser.name()).switchRole(value);
+    }
+    return session.changeSetting(name, value, arguments.getLong(2) != 0);
   }
 
   private static List<String> listSchemas(SearchPath searchPath, boolean includesImplicit) {

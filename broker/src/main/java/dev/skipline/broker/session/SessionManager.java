@@ -204,8 +204,14 @@ public final class SessionManager implements AutoCloseable {
               .map(user ->
                   ComputedTable.createRow(
                       user.name(),
-                      user.hasPrivilege(User.Privilege.READ),
-                      user.hasPrivilege(User.Privilege.LOAD),
+                      session
+                          .getCatalog()
+                          .resolveRights(user.name())
+                          .hasPrivilege(User.Privilege.READ),
+                      session
+                          .getCatalog()
+                          .resolveRights(user.name())
+                          .hasPrivilege(User.Privilege.LOAD),
                       user.hasPrivilege(User.Privilege.ADMIN),
                       workloads.getUserProfile(user.name()).groupName(),
                       workloads

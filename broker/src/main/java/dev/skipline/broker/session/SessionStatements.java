@@ -37,9 +37,10 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
     this.transaction = transaction;
   }
 
-  RunningStatement startStatement(String text, List<Constant> parameters, long parseMillis) {
+  RunningStatement startStatement(
+      String text, List<Constant> parameters, long parseMillis, Settings settings) {
     RunningStatement statement =
-        new RunningStatement(this, transaction.getSettings(), text, parameters, parseMillis);
+        new RunningStatement(this, settings, text, parameters, parseMillis);
     session.control.addStatement(statement);
     if (logsStatements()) {
       manager.history.addRunning(statement);

@@ -58,7 +58,7 @@ final class SqlSession implements Session {
 
   final SessionManager manager;
 
-  /** The user as of the login. {@link RunningStatement#getUser} has the current privileges. */
+  /** The user as of the login. {@link RunningStatement#getRights} has the current privileges. */
   final User loginUser;
 
   final SessionDatabase database;
@@ -325,9 +325,9 @@ final class SqlSession implements Session {
   private String executeCommand(SqlStatement.SessionCommand command) {
     switch (command) {
       case SqlStatement.SetSetting set ->
-          transaction.setValue(Setting.getByName(set.name()), set.value(), set.local());
+          setValue(Setting.getByName(set.name()), set.value(), set.local());
       case SqlStatement.SetTransaction set -> setValues(set.settings(), set.local());
-      case SqlStatement.ResetAll _ -> transaction.resetSettings();
+      case SqlStatement.ResetAll _ -> transaction.resetSettingsExceptRole();
       case SqlStatement.DiscardTemporary _ -> dropTemporaryTables();
       case SqlStatement.DiscardAll _ -> {
         dropTemporaryTables();
@@ -355,6 +355,22 @@ final class SqlSession implements Session {
       case SqlStatement.Deallocate _, SqlStatement.Show _ -> {}
     }
     return command.getTag();
+  }
+
+  private void setValue(Setting setting, @Nullable String value, boolean isLocal) {
+    if (setting == Setting.ROLE && value != null && !value.equals(setting.getDefaultValue())) {
+      Settings settings = transaction.getSettings().withValue(setting, value);
+      try (RunningStatement statement =
+          statements.startStatement("SET ROLE", List.of(), 0, settings)) {
+        statement.logOnlyFailure();
+        var _ =
+            statement.runStep(() -> {
+              transaction.stageDefinition(statement.getContext());
+              return statement.getRights();
+            });
+      }
+    }
+    transaction.setValue(setting, value, isLocal);
   }
 
   private void dropTemporaryTables() {
@@ -436,7 +452,8 @@ final class SqlSession implements Session {
 
   private RunningStatement startStatement(
       String text, List<Constant> parameters, long parseMillis) {
-    lastStatement = statements.startStatement(text, parameters, parseMillis);
+    lastStatement =
+        statements.startStatement(text, parameters, parseMillis, transaction.getSettings());
     return lastStatement;
   }
 
@@ -509,7 +526,7 @@ final class SqlSession implements Session {
   public QueryStatistics getLastStatistics() {
     return lastStatement == null
         ? new QueryStatistics()
-        : lastStatement.getContext().getStatistics();
+        : lastStatement.getContext().getStatistics().redactFigures();
   }
 
   @Override

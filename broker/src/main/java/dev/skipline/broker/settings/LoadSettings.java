@@ -2,7 +2,6 @@ package dev.skipline.broker.settings;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
 import java.util.HashMap;
@@ -88,8 +87,7 @@ public record LoadSettings(Map<Setting, String> values) {
     return settings;
   }
 
-  /** Replacing a load also removes rows. */
-  public User.Privilege getRequiredPrivilege() {
-    return getReplacedLoadIds().isEmpty() ? User.Privilege.LOAD : User.Privilege.ADMIN;
+  public boolean replacesLoads() {
+    return !getReplacedLoadIds().isEmpty();
   }
 }

@@ -40,6 +40,8 @@ public enum Setting {
       "max_identifier_length", String.valueOf(SqlLimits.MAX_IDENTIFIER_LENGTH), false),
   MAX_INDEX_KEYS("max_index_keys", String.valueOf(SqlLimits.MAX_KEY_COLUMNS), false),
   PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", false),
+  /** Each statement checks that the user is a member of this role. */
+  ROLE("role", "none", false, SettingValues::parseText),
   /** Has no effect, because tables have no row security policies. */
   ROW_SECURITY("row_security", "on", false, SettingValues::parseSwitch),
   SEARCH_PATH("search_path", "\"$user\", public", false, SettingValues::parseSearchPath),

@@ -100,6 +100,12 @@ public final class Settings {
     return getValue(setting).equals("on");
   }
 
+  /** Returns the role of SET ROLE, or null if the session's user acts. */
+  public @Nullable String findRoleName() {
+    String name = getValue(Setting.ROLE);
+    return name.equals(Setting.ROLE.getDefaultValue()) ? null : name;
+  }
+
   public SearchPath getSearchPath() {
     return searchPath;
   }

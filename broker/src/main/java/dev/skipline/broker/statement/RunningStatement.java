@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.broker.querylog.QueryRecord;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.Settings;
+import dev.skipline.core.access.AccessControl;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
@@ -24,6 +27,7 @@ import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -53,7 +57,9 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private @Nullable SharedSnapshot snapshot;
 
   /** Current even if the snapshot is that of an earlier statement. */
-  private @Nullable User user;
+  private @Nullable Rights rights;
+
+  private int featureLevel;
 
   private @Nullable BatchCursor cursor;
   private @Nullable Runnable resultCloser;
@@ -157,7 +163,8 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
             .addCount(QueryStatistics.Counter.CATALOG_READ_NANOS, System.nanoTime() - readNanos);
       }
       try {
-        user = owner.resolveUser(latest.snapshot.getUsers());
+        featureLevel = latest.snapshot.getFeatureLevel();
+        rights = resolveRights(latest.snapshot);
         snapshot = owner.chooseSnapshot(latest);
       } finally {
         latest.releaseReference();
@@ -175,12 +182,35 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     }
   }
 
-  /** Returns the session's user as of this statement, so that a revoked privilege ends at once. */
-  public User getUser() {
-    if (user == null) {
+  private Rights resolveRights(Snapshot latest) {
+    Rights login =
+        new Rights(owner.resolveUser(latest.getUsers()), latest.getUsers(), latest.getNamespace());
+    String roleName = settings.findRoleName();
+    if (roleName != null && featureLevel < AccessControl.FEATURE_LEVEL) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "SET ROLE needs `skipline admin finalize-upgrade`");
+    }
+    return roleName == null ? login : login.switchRole(roleName);
+  }
+
+  /**
+   * Returns the rights of the session's role as of this statement, so that a revocation applies at
+   * once.
+   */
+  public Rights getRights() {
+    if (rights == null) {
       var _ = getSnapshot();
     }
-    return requireNonNull(user);
+    return requireNonNull(rights);
+  }
+
+  /** Returns the role of SET ROLE, or else the session's user. */
+  public User getUser() {
+    return getRights().getUser();
+  }
+
+  public User getLoginUser() {
+    return owner.getLoginUser();
   }
 
   /**
@@ -188,10 +218,35 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
    * the commit of its change must check again.
    */
   public Authorization authorizeChange(User.@Nullable Privilege privilege) {
+    Rights current = getRights();
     if (privilege != null) {
-      getUser().checkPrivilege(privilege);
+      current.checkPrivilege(privilege);
     }
-    return Authorization.of(getUser(), privilege);
+    return createAuthorization(privilege, null);
+  }
+
+  /** Like {@link #authorizeChange}, for a change that grants or ownership can allow. */
+  public Authorization authorizeRequirements(List<Requirement> requirements) {
+    requirements.forEach(getRights()::checkRequirement);
+    if (featureLevel >= AccessControl.FEATURE_LEVEL) {
+      return createAuthorization(null, requirements);
+    }
+    // Without grants, only a cluster-wide privilege can have met them.
+    return authorizeChange(
+        requirements.stream()
+            .map(Requirement::getClusterPrivilege)
+            .max(Comparator.naturalOrder())
+            .orElse(User.Privilege.ADMIN));
+  }
+
+  private Authorization createAuthorization(
+      User.@Nullable Privilege privilege, @Nullable List<Requirement> requirements) {
+    return new Authorization(
+        getLoginUser().name(),
+        getLoginUser().id(),
+        privilege,
+        settings.findRoleName(),
+        requirements);
   }
 
   public long getLoadVersion() {

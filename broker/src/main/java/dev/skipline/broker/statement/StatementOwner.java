@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 public interface StatementOwner {
   SessionDatabase getDatabase();
 
-  /** Returns the user as of the login. {@link RunningStatement#getUser} has current privileges. */
+  /**
+   * Returns the user as of the login. {@link RunningStatement#getRights} has current privileges.
+   */
   User getLoginUser();
 
   int getProcessId();

@@ -300,6 +300,14 @@ public final class Transaction {
             LoadRetryGuard.EMPTY);
   }
 
+  /** As in PostgreSQL, RESET ALL does not end SET ROLE. */
+  public void resetSettingsExceptRole() {
+    SettingState previous = settings;
+    resetSettings();
+    setValue(Setting.ROLE, previous.lasting.getValue(Setting.ROLE), false);
+    setValue(Setting.ROLE, previous.effective.getValue(Setting.ROLE), true);
+  }
+
   public void beginBlock() {
     if (snapshot == null) {
       // A later change of the default applies to the next transaction.

@@ -28,7 +28,8 @@ final class AlterUserEditor {
             user.id(),
             Objects.requireNonNullElse(change.verifier(), user.verifier()),
             Set.copyOf(privileges),
-            user.revokedTokens()));
+            user.revokedTokens(),
+            user.attributes()));
     roles.checkAdministratorRemains();
   }
 }

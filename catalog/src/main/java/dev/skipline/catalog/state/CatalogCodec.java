@@ -2,6 +2,7 @@ package dev.skipline.catalog.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -93,6 +94,16 @@ public final class CatalogCodec {
           Map.entry(SchemaChange.AlterLearnedProjection.class, "alter_learned_projection"),
           Map.entry(SchemaChange.ExtendLearnedProjection.class, "extend_learned_projection"),
           Map.entry(SchemaChange.DropLearnedProjection.class, "drop_learned_projection"),
+          Map.entry(SchemaChange.ChangeAccess.class, "change_access"),
+          Map.entry(AccessChange.ChangeGrants.class, "change_grants"),
+          Map.entry(AccessChange.ChangeDefaultGrants.class, "change_default_grants"),
+          Map.entry(AccessChange.ChangeMembership.class, "change_membership"),
+          Map.entry(AccessChange.AlterRole.class, "alter_role"),
+          Map.entry(AccessChange.SetOwner.class, "set_owner"),
+          Map.entry(AccessChange.ReassignOwned.class, "reassign_owned"),
+          Map.entry(AccessChange.DropOwned.class, "drop_owned"),
+          Map.entry(AccessChange.CopySchemaAccess.class, "copy_schema_access"),
+          Map.entry(AccessChange.InitializeSchema.class, "initialize_schema"),
           Map.entry(SchemaChange.CreateSchema.class, "create_schema"),
           Map.entry(SchemaChange.DropSchemas.class, "drop_schemas"),
           Map.entry(SchemaChange.DefineView.class, "define_view"),
@@ -114,7 +125,12 @@ public final class CatalogCodec {
           Map.entry(Expression.Call.class, "call"));
 
   static final List<Class<?>> SEALED_TYPES =
-      List.of(CatalogCommand.class, SchemaChange.class, Projection.class, Expression.class);
+      List.of(
+          CatalogCommand.class,
+          SchemaChange.class,
+          AccessChange.class,
+          Projection.class,
+          Expression.class);
 
   private static final SmileMapper MAPPER = createMapper();
 

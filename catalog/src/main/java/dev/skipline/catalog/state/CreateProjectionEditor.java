@@ -23,5 +23,8 @@ final class CreateProjectionEditor {
     projections.add(projection.copyWith(id, projection.name(), ready));
     editor.putTable(
         table.withSchema(TableRules.replaceProjections(schema, schema.epoch() + 1, projections)));
+    if (projection instanceof Projection.Rollup) {
+      new OwnerEditor(editor).initializeRollup(schema, projections.getLast());
+    }
   }
 }

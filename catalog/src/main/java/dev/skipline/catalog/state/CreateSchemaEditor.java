@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Namespace;
@@ -36,6 +37,7 @@ final class CreateSchemaEditor {
           copy.schemas.add(name);
           copy.droppedSchemas.remove(name);
         });
+    new OwnerEditor(editor).initializeObject(Securable.ofSchema(name));
   }
 
   static Stream<String> streamLiveNames(StateEditor editor) {

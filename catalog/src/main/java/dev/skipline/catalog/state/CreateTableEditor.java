@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Table;
@@ -22,5 +23,6 @@ final class CreateTableEditor {
           copy.projections.clear();
         });
     editor.putTable(new Table(schema, Map.of()));
+    new OwnerEditor(editor).initializeObject(Securable.ofTable(schema));
   }
 }

@@ -1,5 +1,7 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -24,6 +26,7 @@ final class DefineViewEditor {
     if (replaced == null) {
       TableRules.checkNameIsFree(editor, name);
     } else {
+      editor.getActor().checkRequirement(Requirement.ofOwnership(Securable.ofView(name, replaced)));
       checkReplacement(replaced.columns(), view.columns());
       if (graph.collectDependents(List.of(name)).stream().anyMatch(view::readsRelation)) {
         throw SqlException.of(
@@ -42,6 +45,9 @@ final class DefineViewEditor {
     long id = replaced == null ? editor.allocateId() : replaced.id();
     editor.namespace = editor.namespace.copyWith(copy -> copy.views.put(name, view.withId(id)));
     graph.checkDepth();
+    if (replaced == null) {
+      new OwnerEditor(editor).initializeObject(Securable.ofView(name, view.withId(id)));
+    }
   }
 
   private static boolean isCurrent(StateEditor editor, View.Source source) {

@@ -57,5 +57,7 @@ final class DropSchemasEditor {
               .retainAll(restorableSchemas);
           copy.droppedSchemas.addAll(change.names());
         });
+    editor.namespace =
+        editor.namespace.withAccess(editor.namespace.access().withoutSchemas(change.names()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
@@ -28,6 +29,7 @@ final class SchemaEditor {
       case SchemaChange.AddColumn add -> AddColumnEditor.applyChange(editor, add);
       case SchemaChange.AlterProfile alter -> AlterProfileEditor.applyChange(editor, alter);
       case SchemaChange.AlterUser alter -> AlterUserEditor.applyChange(editor, alter);
+      case SchemaChange.ChangeAccess(AccessChange access) -> dispatchAccessChange(access);
       case SchemaChange.CreateSchema create -> CreateSchemaEditor.applyChange(editor, create);
       case SchemaChange.DropSchemas drop -> DropSchemasEditor.applyChange(editor, drop);
       case SchemaChange.DefineView define -> DefineViewEditor.applyChange(editor, define);
@@ -67,6 +69,24 @@ final class SchemaEditor {
       case SchemaChange.SetRetention set -> SetRetentionEditor.applyChange(editor, set);
       case SchemaChange.SetWorkloadGroup set -> SetWorkloadGroupEditor.applyChange(editor, set);
       case SchemaChange.TruncateTable truncate -> TruncateTableEditor.applyChange(editor, truncate);
+    }
+  }
+
+  private void dispatchAccessChange(AccessChange change) {
+    OwnerEditor owners = new OwnerEditor(editor);
+    switch (change) {
+      case AccessChange.ChangeGrants(var object, var clause) ->
+          new GrantEditor(editor, clause).changeGrants(object);
+      case AccessChange.ChangeDefaultGrants defaults ->
+          new GrantEditor(editor, defaults.clause()).changeDefaults(defaults);
+      case AccessChange.ChangeMembership membership ->
+          new RoleEditor(editor).changeMembership(membership);
+      case AccessChange.AlterRole alter -> new RoleEditor(editor).alterRole(alter);
+      case AccessChange.SetOwner(var object, String owner) -> owners.setOwner(object, owner);
+      case AccessChange.ReassignOwned reassign -> owners.reassignOwned(reassign);
+      case AccessChange.DropOwned drop -> owners.dropOwned(drop);
+      case AccessChange.CopySchemaAccess copy -> owners.copySchemaAccess(copy);
+      case AccessChange.InitializeSchema initialize -> owners.initializeSchema(initialize);
     }
   }
 

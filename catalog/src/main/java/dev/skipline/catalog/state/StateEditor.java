@@ -1,8 +1,10 @@
 package dev.skipline.catalog.state;
 
 import com.google.common.collect.Sets;
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
@@ -60,6 +62,7 @@ final class StateEditor {
   int allocatedIdCount;
   int allocatedProjectionIdCount;
   private CatalogCommand.@Nullable WithReservedIds reservation;
+  private @Nullable User actor;
 
   StateEditor(CatalogState previous, CatalogEntry entry) {
     this(previous, entry, false);
@@ -104,7 +107,7 @@ final class StateEditor {
     long value = 0;
     switch (applied) {
       case CatalogCommand.Authorized(var authorizations, var command) -> {
-        authorizations.forEach(authorization -> authorization.checkUser(users));
+        authorizations.forEach(this::checkAuthorization);
         value = applyCommand(command);
       }
       case CatalogCommand.Initialize command -> initializeCluster(command);
@@ -152,6 +155,24 @@ final class StateEditor {
               updateNodeFiles(nodeId, files -> files.clearTombstones(through)));
     }
     return value;
+  }
+
+  private void checkAuthorization(Authorization authorization) {
+    Rights rights = authorization.checkRights(users, namespace);
+    authorization
+        .listRequirements()
+        .forEach(requirement -> new OwnerEditor(this).checkNamedRelation(requirement, rights));
+    actor = rights.getUser();
+  }
+
+  /**
+   * Returns the current rights of the role that makes a schema change, which has one authorization.
+   * The cluster itself acts as an administrator.
+   */
+  Rights getActor() {
+    return actor == null || actor.hasPrivilege(User.Privilege.ADMIN)
+        ? Rights.ofAdministrators(users, namespace)
+        : new Rights(users.getOrDefault(actor.name(), actor), users, namespace);
   }
 
   private long beginWrite(long tableId) {

@@ -1,7 +1,10 @@
 package dev.skipline.core.schema;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
+import dev.skipline.core.access.AccessControl;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.ArrayList;
@@ -13,7 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * The schemas, views and comments of a cluster.
+ * The schemas, views, comments, owners and grants of a cluster.
  *
  * <p>The <i>stored name</i> of a relation is its own name in the schema {@code public}, and {@code
  * schema.name} in another. It has one reading: no schema name has a dot, and the name of no public
@@ -31,7 +34,8 @@ public record Namespace(
     List<String> droppedSchemas,
     Map<String, View> views,
     Map<String, String> schemaComments,
-    Map<Long, Map<Integer, String>> relationComments) {
+    Map<Long, Map<Integer, String>> relationComments,
+    AccessControl access) {
   /** The protocol version that adds namespaces, and the renaming and removal of columns. */
   public static final int FEATURE_LEVEL = 5;
 
@@ -50,7 +54,12 @@ public record Namespace(
   /** Without PostgreSQL's default comment, pg_dump writes a COMMENT that removes it. */
   public static final Namespace INITIAL =
       new Namespace(
-          Set.of(), List.of(), Map.of(), Map.of(PUBLIC_SCHEMA, "standard public schema"), Map.of());
+          Set.of(),
+          List.of(),
+          Map.of(),
+          Map.of(PUBLIC_SCHEMA, "standard public schema"),
+          Map.of(),
+          AccessControl.INITIAL);
 
   public Namespace {
     schemas = ImmutableSortedSet.copyOf(schemas);
@@ -58,6 +67,7 @@ public record Namespace(
     views = ImmutableSortedMap.copyOf(views);
     schemaComments = ImmutableSortedMap.copyOf(schemaComments);
     relationComments = ImmutableSortedMap.copyOf(relationComments);
+    access = requireNonNullElse(access, AccessControl.INITIAL);
   }
 
   public boolean hasSchema(String name) {
@@ -114,7 +124,16 @@ public record Namespace(
     Copy copy = new Copy();
     change.accept(copy);
     return new Namespace(
-        copy.schemas, copy.droppedSchemas, copy.views, copy.schemaComments, copy.relationComments);
+        copy.schemas,
+        copy.droppedSchemas,
+        copy.views,
+        copy.schemaComments,
+        copy.relationComments,
+        access);
+  }
+
+  public Namespace withAccess(AccessControl changed) {
+    return new Namespace(schemas, droppedSchemas, views, schemaComments, relationComments, changed);
   }
 
   /** Mutable copies of the components. */

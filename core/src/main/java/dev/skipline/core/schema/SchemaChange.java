@@ -1,5 +1,6 @@
 package dev.skipline.core.schema;
 
+import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.type.DataType;
 import java.util.ArrayList;
@@ -168,6 +169,9 @@ public sealed interface SchemaChange {
   @Tag(157)
   record CommentOnRelation(String name, int columnId, @Nullable String comment)
       implements SchemaChange {}
+
+  @Tag(158)
+  record ChangeAccess(AccessChange change) implements SchemaChange {}
 
   /** Renames a relation of any kind, or moves it to another schema. Indexes follow their table. */
   @Tag(120)

@@ -64,6 +64,14 @@ abstract class DifferentialTestBase {
     return new DifferentialSession(postgres, cluster);
   }
 
+  static Connection connectToPostgres() throws SQLException {
+    return postgres.connect();
+  }
+
+  static TestCluster getCluster() {
+    return cluster;
+  }
+
   static void waitUntilResult(String sql, String expected) throws Exception {
     cluster.waitUntilResult(sql, expected);
   }

@@ -11,11 +11,13 @@ import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.SqlLimits;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,8 @@ public final class BindContext {
     int unrepeatableCount;
     int volatileCount;
     int commonTableCount;
+    int hiddenReadCount;
+    boolean isDefinition;
   }
 
   /** Starts an executing pass if {@code parameters} has values, and otherwise a checking pass. */
@@ -132,7 +136,29 @@ public final class BindContext {
 
   /** A statement that is only described reads definitions, which every user may see. */
   boolean checksPrivileges() {
-    return parameters.hasValues();
+    return parameters.hasValues() && !counters.isDefinition;
+  }
+
+  /**
+   * As in PostgreSQL, the privileges of a view are checked in each query, and not at its creation.
+   */
+  void markDefinition() {
+    counters.isDefinition = true;
+  }
+
+  /** See {@link BindingEnvironment#markRestricted}. */
+  void markHiddenRead() {
+    counters.hiddenReadCount++;
+    environment.markRestricted();
+  }
+
+  int getHiddenReadCount() {
+    return counters.hiddenReadCount;
+  }
+
+  /** Returns {@code binder} for another pass, in which its names mean what they do here. */
+  Function<BindContext, Plan> retainView(Function<BindContext, Plan> binder) {
+    return pass -> binder.apply(view == null ? pass : pass.enterView(view));
   }
 
   /** Binds a statement's query. Its CHAR(n) results are padded, and OID aliases become names. */

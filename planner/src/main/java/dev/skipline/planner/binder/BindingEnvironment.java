@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
@@ -18,8 +19,13 @@ public interface BindingEnvironment {
   /** Resolves a name as the session's user wrote it. */
   @Nullable NamedRelation findRelation(RelationName name);
 
-  /** Throws unless the session's user may read stored rows. */
-  void checkReadPrivilege();
+  /**
+   * Returns the latest rights of the session's role, even in a transaction with an older snapshot.
+   */
+  Rights getRights();
+
+  /** Notes that the statement reads, through a view, data that its role cannot select. */
+  void markRestricted();
 
   @Nullable BrokerFunction findFunction(String name);
 

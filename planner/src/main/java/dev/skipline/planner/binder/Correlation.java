@@ -97,7 +97,9 @@ final class Correlation {
     isResultKnown = results.findResult(syntax) != null;
     if (!isResultKnown) {
       results.requestResult(
-          syntax, () -> query.apply(values), pass -> binder.apply(pass, outerColumns::get));
+          syntax,
+          () -> query.apply(values),
+          context.retainView(pass -> binder.apply(pass, outerColumns::get)));
     }
     return _ -> results.computeResult(syntax, () -> query.apply(values));
   }

@@ -202,9 +202,15 @@ final class FromBinder {
       columns.replaceAll(column ->
           column.name().equals(name)
               ? new Relation.NamedColumn(
-                  column.relation(), name, column.value(), column.stringType(), true)
+                  column.relation(),
+                  name,
+                  column.value(),
+                  column.stringType(),
+                  true,
+                  column.deniedRelation())
               : column);
-      columns.addFirst(new Relation.NamedColumn(null, name, merged, first.stringType(), false));
+      columns.addFirst(
+          new Relation.NamedColumn(null, name, merged, first.stringType(), false, null));
     }
     Relation joined =
         new Relation(new Plan.Join(join.kind(), left.plan(), right.plan(), conditions), columns);

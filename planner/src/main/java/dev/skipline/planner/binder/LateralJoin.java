@@ -114,7 +114,8 @@ final class LateralJoin {
               column.name(),
               values.next(),
               column.stringType(),
-              column.qualifiedOnly()));
+              column.qualifiedOnly(),
+              column.deniedRelation()));
       if (context.view != null) {
         context.view.recordCopy(column, columns.getLast());
       }

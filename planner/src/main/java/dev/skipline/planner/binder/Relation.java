@@ -1,6 +1,7 @@
 package dev.skipline.planner.binder;
 
 import com.google.common.collect.Lists;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -23,16 +24,38 @@ record Relation(Plan plan, List<NamedColumn> columns) {
    * A visible column.
    *
    * @param qualifiedOnly whether USING merged it into another column, which owns the plain name
+   * @param deniedRelation the relation of the column, if the reader may not select it
    */
   record NamedColumn(
       @Nullable RelationName relation,
       String name,
       Expression value,
       StringType stringType,
-      boolean qualifiedOnly) {
+      boolean qualifiedOnly,
+      @Nullable Securable deniedRelation) {
+    /** The value becomes NULL, so that nothing can read it even without {@link #checkReadable}. */
+    NamedColumn denyAccess(Securable source) {
+      return new NamedColumn(
+          relation,
+          name,
+          new Expression.Constant(null, value.type()),
+          stringType,
+          qualifiedOnly,
+          source);
+    }
+
+    void checkReadable() {
+      if (deniedRelation != null) {
+        throw SqlException.of(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied for column \"%s\" of %s",
+            name,
+            deniedRelation);
+      }
+    }
 
     NamedColumn withName(RelationName newRelation, String newName) {
-      return new NamedColumn(newRelation, newName, value, stringType, false);
+      return new NamedColumn(newRelation, newName, value, stringType, false, deniedRelation);
     }
 
     boolean matchesQualifier(@Nullable String qualifier) {
@@ -65,7 +88,8 @@ record Relation(Plan plan, List<NamedColumn> columns) {
     for (ColumnReference output : plan.outputs()) {
       int index = columns.size();
       columns.add(
-          new NamedColumn(name, columnNames.get(index), output, stringTypes.get(index), false));
+          new NamedColumn(
+              name, columnNames.get(index), output, stringTypes.get(index), false, null));
     }
     return new Relation(plan, columns);
   }
@@ -122,6 +146,9 @@ record Relation(Plan plan, List<NamedColumn> columns) {
     if (match == null && name.qualifier() != null && !expandStar(name.qualifier()).isEmpty()) {
       throw SqlException.of(
           SqlState.UNDEFINED_COLUMN, "column %s.%s does not exist", name.qualifier(), name.name());
+    }
+    if (match != null) {
+      match.checkReadable();
     }
     return match;
   }

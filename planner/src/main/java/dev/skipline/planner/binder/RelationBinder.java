@@ -1,6 +1,7 @@
 package dev.skipline.planner.binder;
 
 import com.google.common.collect.Lists;
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.schema.Column;
 import dev.skipline.sql.RelationName;
@@ -12,19 +13,17 @@ final class RelationBinder {
   private RelationBinder() {}
 
   static Relation bindName(RelationName name, BindContext context) {
+    Rights rights = context.environment.getRights();
+    rights.checkSchemaUsage(name.schema());
     NamedRelation relation = resolveName(name, context);
     context.syntax.addResolution(name, relation.name().toString());
-    return bindRelation(relation, context);
+    return new ReadAuthorizer(context, rights).bindReadable(relation);
   }
 
-  /** Returns what {@code name} denotes, if the user may read it. A view's text counts as rows. */
   static NamedRelation resolveName(RelationName name, BindContext context) {
     NamedRelation relation = context.environment.findRelation(name);
     if (relation == null) {
       throw SqlErrors.createUndefinedRelationError(name);
-    }
-    if (context.checksPrivileges() && !(relation instanceof NamedRelation.Computed)) {
-      context.environment.checkReadPrivilege();
     }
     return relation;
   }

@@ -260,7 +260,8 @@ public final class RollupBinder {
               column.name(),
               new ColumnReference(scan.idOffset() + column.id(), column.type()),
               StringType.of(column.type()),
-              false));
+              false,
+              null));
     }
     return new Relation(scan, columns);
   }

@@ -171,6 +171,7 @@ final class SelectBinder {
               SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     }
     context.countNodes(columns.size());
+    columns.forEach(Relation.NamedColumn::checkReadable);
     context.recordReads(columns, true);
     columns.forEach(column ->
         addOutput(targetBinder.markColumn(column.value()), column.stringType(), column.name()));

@@ -1,12 +1,15 @@
 package dev.skipline.planner.binder;
 
 import com.google.common.collect.Lists;
+import dev.skipline.core.access.Rights;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.View;
 import dev.skipline.core.type.TimeZones;
+import dev.skipline.planner.optimizer.SecurityBarriers;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.ViewText;
 import java.util.ArrayList;
@@ -16,16 +19,28 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Binds a stored view. Its names mean what they did when it was created. */
-record ViewBinder(NamedRelation.StoredView stored, ExpressionFactory factory) implements ViewScope {
+/**
+ * Binds a stored view. Its names mean what they did when it was created, and are read with the
+ * rights of its {@code owner}.
+ */
+record ViewBinder(NamedRelation.StoredView stored, ExpressionFactory factory, Rights owner)
+    implements ViewScope {
   static Relation bindView(NamedRelation.StoredView stored, BindContext context) {
+    Rights owner =
+        context
+            .environment
+            .getRights()
+            .resolveOwner(Securable.ofView(stored.name().getStoredName(), stored.view()));
     var scope =
-        new ViewBinder(stored, createFactory(context.environment, stored.view().timeZone()));
+        new ViewBinder(stored, createFactory(context.environment, stored.view().timeZone()), owner);
+    int hiddenReadCount = context.getHiddenReadCount();
     BindContext inner = context.enterView(scope);
     BoundQuery bound = new QueryBinder(inner).bindQuery(stored.text().query(), EnclosingScope.NONE);
     inner.strings.resolveUntypedOutputs(bound);
     return Relation.of(
-        bound.plan(),
+        context.getHiddenReadCount() > hiddenReadCount
+            ? SecurityBarriers.addBarrier(bound.plan(), context.plans)
+            : bound.plan(),
         stored.name(),
         Lists.transform(stored.view().columns(), Column::name),
         bound.stringTypes());
@@ -65,7 +80,7 @@ record ViewBinder(NamedRelation.StoredView stored, ExpressionFactory factory) im
     NamedRelation relation =
         RelationBinder.resolveName(RelationName.ofSource(source, stored.namespace()), context);
     context.syntax.addResolution(name, relation.name().toString());
-    Relation bound = RelationBinder.bindRelation(relation, context);
+    Relation bound = new ReadAuthorizer(context, owner).bindReadable(relation);
     List<Column> columns = listColumns(relation, bound);
     // Only the columns of tables and views can be renamed, and only theirs have lasting IDs.
     boolean hasIds =

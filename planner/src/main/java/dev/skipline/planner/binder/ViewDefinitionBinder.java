@@ -63,7 +63,7 @@ public final class ViewDefinitionBinder implements ViewScope {
     this.factory = factory;
   }
 
-  /** Returns a view without an ID. The session's user must be able to run its query. */
+  /** Returns a view without an ID. */
   public static View bindDefinition(
       SqlStatement.CreateView statement, BindingEnvironment environment) {
     String timeZone =
@@ -73,11 +73,12 @@ public final class ViewDefinitionBinder implements ViewScope {
             .getId();
     ViewText text = SqlParser.parseViewText(statement.queryText());
     var scope = new ViewDefinitionBinder(text, ViewBinder.createFactory(environment, timeZone));
-    // With an empty list of values, a parameter is an error and privileges are checked.
+    // With an empty list of values, a parameter is an error.
     BindContext context =
         new BindContext(environment, Parameters.ofValues(List.of()))
             .startCheckingPass()
             .enterView(scope);
+    context.markDefinition();
     List<Column> columns =
         new QueryBinder(context).bindQuery(text.query(), EnclosingScope.NONE).listColumns();
     List<String> names = statement.columnNames();
@@ -110,6 +111,7 @@ public final class ViewDefinitionBinder implements ViewScope {
 
   @Override
   public Relation bindSource(RelationName name, BindContext context) {
+    context.environment.getRights().checkSchemaUsage(name.schema());
     NamedRelation relation = RelationBinder.resolveName(name, context);
     context.syntax.addResolution(name, relation.name().toString());
     Relation bound = RelationBinder.bindRelation(relation, context);

@@ -87,6 +87,21 @@ public final class QueryContext {
     authorizations.add(authorization);
   }
 
+  /**
+   * Runs {@code change} with only {@code authorization}. It may be that of an earlier statement.
+   */
+  public void runAuthorized(Authorization authorization, Runnable change) {
+    List<Authorization> others = listAuthorizations();
+    authorizations.clear();
+    authorizations.add(authorization);
+    try {
+      change.run();
+    } finally {
+      authorizations.clear();
+      authorizations.addAll(others);
+    }
+  }
+
   /** Adds a message for the client that is not an error. */
   public void addNotice(String message) {
     notices.add(message);

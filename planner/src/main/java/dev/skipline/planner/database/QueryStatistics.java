@@ -58,10 +58,11 @@ public final class QueryStatistics {
   private static final int MAX_STAGE_COUNT = 24;
 
   /** Below 2^53, so that JSON parsers read it exactly. */
-  private final long queryId = ThreadLocalRandom.current().nextLong(1, 1L << 53);
+  private final long queryId;
 
   private final long startNanos = System.nanoTime();
   private final LongSupplier brokerCpuNanos;
+  private volatile boolean isRestricted;
   private final List<StageProfile> stages = new ArrayList<>();
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private final BitSet contactedNodes = new BitSet();
@@ -72,12 +73,32 @@ public final class QueryStatistics {
   }
 
   QueryStatistics(LongSupplier brokerCpuNanos) {
+    this(brokerCpuNanos, ThreadLocalRandom.current().nextLong(1, 1L << 53));
+  }
+
+  private QueryStatistics(LongSupplier brokerCpuNanos, long queryId) {
+    this.queryId = queryId;
     this.brokerCpuNanos = brokerCpuNanos;
   }
 
   /** Returns the random number that identifies the statement on every node. */
   public long getQueryId() {
     return queryId;
+  }
+
+  /** Notes that the statement scans rows or columns that a view hides from its role. */
+  public void markRestricted() {
+    isRestricted = true;
+  }
+
+  /** If so, its plan and figures would reveal hidden data, and only administrators may see them. */
+  public boolean isRestricted() {
+    return isRestricted;
+  }
+
+  /** Returns the figures that the statement's role may see. */
+  public QueryStatistics redactFigures() {
+    return isRestricted ? new QueryStatistics(() -> 0, queryId) : this;
   }
 
   /** Returns the profile of a stage that starts now. */

@@ -1,14 +1,14 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.schema.Column;
-import dev.skipline.core.schema.User;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A table computed on the broker, such as a system table. Rows hold boxed values. */
 public record VirtualTable(String schemaName, String name, List<Column> columns, RowSource source) {
-  /** Produces the rows that {@code user} may see. */
+  /** Produces the rows that {@code rights} allow. */
   public interface RowSource {
-    List<List<@Nullable Object>> listRows(Snapshot snapshot, User user);
+    List<List<@Nullable Object>> listRows(Snapshot snapshot, Rights rights);
   }
 }

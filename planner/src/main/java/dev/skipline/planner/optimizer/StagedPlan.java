@@ -31,6 +31,9 @@ public final class StagedPlan {
     outputs = bound.outputs();
     hasJoins = bound.containsJoin();
     plan = PredicatePushdown.pushPredicates(bound, List.of());
+    if (context.hasSecurityBarrier()) {
+      plan = SecurityBarriers.resolveBarriers(plan);
+    }
     if (hasJoins) {
       ForeignKeys.limitDistinctCounts(plan, context);
     }

@@ -41,6 +41,7 @@ public final class PlanContext {
   private final Set<BitSet> oversizedOutputs = new HashSet<>();
   private final Map<Integer, Long> foreignKeyLimits = new HashMap<>();
   private int nextColumnId;
+  private boolean hasSecurityBarrier;
 
   public PlanContext(ExpressionFactory factory) {
     this(factory, TableStatistics.NONE);
@@ -53,6 +54,14 @@ public final class PlanContext {
 
   public ExpressionFactory getFactory() {
     return factory;
+  }
+
+  public void markSecurityBarrier() {
+    hasSecurityBarrier = true;
+  }
+
+  public boolean hasSecurityBarrier() {
+    return hasSecurityBarrier;
   }
 
   /** Reserves {@code count} consecutive column IDs and returns the first. */

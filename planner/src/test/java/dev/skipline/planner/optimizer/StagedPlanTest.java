@@ -2,10 +2,12 @@ package dev.skipline.planner.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
@@ -284,7 +286,12 @@ class StagedPlanTest implements BindingEnvironment {
   }
 
   @Override
-  public void checkReadPrivilege() {}
+  public Rights getRights() {
+    return Rights.ofAdministrators(Map.of(), Namespace.INITIAL);
+  }
+
+  @Override
+  public void markRestricted() {}
 
   @Override
   public BrokerFunction findFunction(String name) {

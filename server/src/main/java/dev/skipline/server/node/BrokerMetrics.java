@@ -2,7 +2,9 @@ package dev.skipline.server.node;
 
 import dev.skipline.broker.Broker;
 import dev.skipline.broker.session.SessionManager;
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.VirtualTable;
@@ -26,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Gauges of a broker's sessions and, from the system tables, of the whole cluster. */
 record BrokerMetrics(Broker broker, PostgresServer postgres, SessionManager sessions)
     implements MultiCollector {
-  private static final User READER = new User("metrics", 0, "", Set.of(User.Privilege.READ));
+  private static final Rights READER =
+      new Rights(
+          new User("metrics", 0, "", Set.of(User.Privilege.READ)), Map.of(), Namespace.INITIAL);
 
   /** Half of the default scrape timeout of Prometheus. */
   private static final long CATALOG_TIMEOUT_SECONDS = 5;

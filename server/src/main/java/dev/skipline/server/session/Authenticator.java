@@ -44,7 +44,10 @@ public final class Authenticator {
     this.database = database;
   }
 
-  /** A user and its verifier from one catalog state. No password matches an unknown user's. */
+  /**
+   * A user and its verifier from one catalog state. No password matches that of an unknown user or
+   * of a role without LOGIN.
+   */
   public record Account(@Nullable User user, ScramVerifier verifier) {}
 
   public Account readAccount(String userName) {
@@ -54,7 +57,8 @@ public final class Authenticator {
   }
 
   private static Account getAccount(Map<String, User> users, String userName) {
-    User user = users.get(userName);
+    User role = users.get(userName);
+    User user = role != null && role.getAttributes().canLogin() ? role : null;
     // Any stored verifier is a secret that all brokers share and no client knows.
     String secret = Collections.min(users.values(), Comparator.comparing(User::name)).verifier();
     return new Account(

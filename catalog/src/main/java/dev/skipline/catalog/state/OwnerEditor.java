@@ -1,0 +1,338 @@
+package dev.skipline.catalog.state;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import dev.skipline.core.access.AccessChange;
+import dev.skipline.core.access.AccessControl;
+import dev.skipline.core.access.DefaultAccess;
+import dev.skipline.core.access.ObjectAccess;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Rights;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Namespace;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Gives objects their owners and first grants, and finds the objects that depend on a role. */
+record OwnerEditor(StateEditor editor) {
+  ObjectAccess getAccess(Securable object) {
+    return editor.namespace.access().getAccess(object);
+  }
+
+  void putAccess(Securable object, ObjectAccess access) {
+    if (!access.equals(getAccess(object))) {
+      Set<Long> usedKeys =
+          Stream.concat(
+                  streamRelations(),
+                  editor.retained.streamDroppedTables().flatMap(OwnerEditor::streamRelations))
+              .map(Securable::key)
+              .collect(Collectors.toSet());
+      AccessControl control = editor.namespace.access();
+      putControl(
+          control
+              .withRelations(Maps.filterKeys(control.relations(), usedKeys::contains))
+              .withAccess(object, access));
+    }
+  }
+
+  void putDefaults(Stream<DefaultAccess> defaults) {
+    putControl(
+        editor
+            .namespace
+            .access()
+            .withDefaults(
+                defaults
+                    .filter(entry ->
+                        !entry.equals(
+                            DefaultAccess.createBuiltIn(
+                                entry.kind(), entry.schemaName(), entry.access().owner())))
+                    .toList()));
+  }
+
+  private void putControl(AccessControl control) {
+    editor.namespace = editor.namespace.withAccess(control);
+  }
+
+  private static Stream<Securable> streamRelations(TableSchema table) {
+    return Stream.concat(
+        Stream.of(Securable.ofTable(table)),
+        table.projections().stream()
+            .filter(Projection.Rollup.class::isInstance)
+            .map(rollup -> Securable.ofProjection(table, rollup)));
+  }
+
+  private Stream<Securable> streamRelations() {
+    return Stream.concat(
+        editor.namespace.views().entrySet().stream()
+            .map(entry -> Securable.ofView(entry.getKey(), entry.getValue())),
+        editor.tables.values().stream().flatMap(table -> streamRelations(table.schema())));
+  }
+
+  private List<Securable> listObjects() {
+    return Streams.concat(
+            streamRelations(),
+            editor.namespace.schemas().stream().map(Securable::ofSchema),
+            Stream.of(Securable.ofSchema(Namespace.PUBLIC_SCHEMA), Securable.DATABASE))
+        .toList();
+  }
+
+  private List<Securable> listOwnedObjects(String roleName) {
+    return listObjects().stream()
+        .filter(object -> getAccess(object).owner().equals(roleName))
+        .toList();
+  }
+
+  void checkExists(Securable object) {
+    if (object.kind() == Securable.Kind.SCHEMA) {
+      editor.namespace.checkSchema(object.name());
+    } else if (object.kind() == Securable.Kind.RELATION
+        && streamRelations().noneMatch(relation -> relation.key() == object.key())) {
+      throw TableRules.createUndefinedRelationError(object.name());
+    }
+  }
+
+  /**
+   * Some changes name their relation, and the name may have passed to another since the statement.
+   */
+  void checkNamedRelation(Requirement requirement, Rights rights) {
+    String name = requirement.object().name();
+    if (requirement.permissions().isEmpty()
+        && requirement.object().kind() == Securable.Kind.RELATION) {
+      Securable named =
+          TableRules.findProjection(editor, name)
+                  instanceof TableRules.OwnedProjection(Table table, Projection projection)
+              ? Securable.ofProjection(table.schema(), projection)
+              : streamRelations()
+                  .filter(relation -> relation.name().equals(name))
+                  .findFirst()
+                  .orElse(requirement.object());
+      rights.checkRequirement(Requirement.ofOwnership(named));
+    }
+  }
+
+  /** Gives a new schema, table or view to the acting role. */
+  void initializeObject(Securable object) {
+    if (!object.isTemporary()) {
+      initializeObject(object, editor.getActor().getCreatorName());
+    }
+  }
+
+  private void initializeObject(Securable object, String owner) {
+    AccessControl control = editor.namespace.access();
+    ObjectAccess access = control.getDefaultAccess(object.kind(), null, owner);
+    putAccess(
+        object,
+        object.kind() == Securable.Kind.SCHEMA
+            ? access
+            : access.addGrants(
+                control
+                    .getDefaultAccess(
+                        object.kind(), editor.namespace.getSchemaName(object.name()), owner)
+                    .streamGrants()));
+  }
+
+  /** A materialized view has the owner of its table. One that is rebuilt keeps its grants. */
+  void initializeRollup(TableSchema table, Projection rollup) {
+    Securable object = Securable.ofProjection(table, rollup);
+    Table previous = editor.previous.findTable(table.id());
+    for (Projection replaced :
+        previous == null ? List.<Projection>of() : previous.schema().projections()) {
+      if (replaced instanceof Projection.Rollup && replaced.name().equals(rollup.name())) {
+        putAccess(
+            object,
+            editor
+                .previous
+                .namespace()
+                .access()
+                .getAccess(Securable.ofProjection(table, replaced)));
+        return;
+      }
+    }
+    initializeObject(object, getAccess(Securable.ofTable(table)).owner());
+  }
+
+  void initializeSchema(AccessChange.InitializeSchema change) {
+    checkNewOwner(change.owner());
+    // CREATE SCHEMA IF NOT EXISTS must not take over an existing schema.
+    if (!editor.previous.namespace().hasSchema(change.name())) {
+      initializeObject(Securable.ofSchema(change.name()), change.owner());
+    }
+  }
+
+  void copySchemaAccess(AccessChange.CopySchemaAccess change) {
+    putAccess(Securable.ofSchema(change.newName()), getAccess(Securable.ofSchema(change.name())));
+    putDefaults(
+        editor.namespace.access().defaults().stream()
+            .map(entry ->
+                change.name().equals(entry.schemaName())
+                    ? new DefaultAccess(entry.kind(), change.newName(), entry.access())
+                    : entry));
+  }
+
+  private Rights checkNewOwner(String name) {
+    Rights owner = editor.getActor().resolveRole(name);
+    editor.getActor().checkMembership(name);
+    return owner;
+  }
+
+  void setOwner(Securable object, String owner) {
+    checkExists(object);
+    Rights actor = editor.getActor();
+    if (getAccess(object).owner().equals(owner)) {
+      return;
+    }
+    actor.checkRequirement(Requirement.ofOwnership(object));
+    Rights newOwner = checkNewOwner(owner);
+    if (object.kind() == Securable.Kind.SCHEMA) {
+      actor.checkRequirement(Requirement.of(Securable.DATABASE, ObjectPrivilege.CREATE));
+    } else if (object.key() < 0) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "materialized view \"%s\" has the owner of its table",
+          object.name());
+    } else if (!actor.isAdministrator()) {
+      newOwner.checkRequirement(
+          Requirement.of(
+              Securable.ofSchema(editor.namespace.getSchemaName(object.name())),
+              ObjectPrivilege.CREATE));
+    }
+    Table table = CatalogState.findTable(editor.tables, object.key());
+    (table == null ? Stream.of(object) : streamRelations(table.schema()))
+        .forEach(each -> putAccess(each, getAccess(each).withOwner(owner)));
+  }
+
+  private void checkActsFor(String roleName) {
+    Rights actor = editor.getActor();
+    actor.resolveRole(roleName);
+    if (!actor.inheritsRole(roleName)) {
+      throw SqlException.of(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: role \"%s\" does not have the privileges of role \"%s\"",
+          actor.getUser().name(),
+          roleName);
+    }
+  }
+
+  private List<Securable> listDisposableObjects(String roleName) {
+    checkActsFor(roleName);
+    if (roleName.equals(AccessControl.ADMINISTRATORS)) {
+      throw SqlException.of(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "the objects of role \"%s\" are required by the database system",
+          roleName);
+    }
+    return listOwnedObjects(roleName);
+  }
+
+  void reassignOwned(AccessChange.ReassignOwned change) {
+    List<Securable> objects = listDisposableObjects(change.roleName());
+    checkActsFor(change.newOwner());
+    // A materialized view follows its table, which is listed first.
+    objects.forEach(object -> setOwner(object, change.newOwner()));
+  }
+
+  /** Drops the objects and default privileges of a role, and revokes the grants to and from it. */
+  void dropOwned(AccessChange.DropOwned change) {
+    String roleName = change.roleName();
+    List<Securable> objects = listDisposableObjects(roleName);
+    List<String> viewNames = new ArrayList<>();
+    List<SchemaChange> drops = new ArrayList<>();
+    List<String> schemaNames = new ArrayList<>();
+    for (Securable object : objects) {
+      if (object.kind() == Securable.Kind.SCHEMA) {
+        schemaNames.add(object.name());
+      } else if (editor.namespace.views().containsKey(object.name())) {
+        viewNames.add(object.name());
+      } else if (editor.tables.containsKey(object.name())) {
+        if (change.cascades()) {
+          drops.add(new SchemaChange.DropDependentViews(object.key(), null));
+        }
+        drops.add(new SchemaChange.DropTable(object.key()));
+      }
+    }
+    if (schemaNames.contains(Namespace.PUBLIC_SCHEMA)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "dropping the schema public is not supported; change its owner first");
+    }
+    drops.addFirst(new SchemaChange.DropViews(viewNames, change.cascades()));
+    drops.add(new SchemaChange.DropSchemas(schemaNames, change.cascades()));
+    new SchemaEditor(editor).applyChange(new SchemaChange.ChangeAll(drops));
+    for (Securable object : listObjects()) {
+      ObjectAccess access = getAccess(object);
+      if (access.streamGrants().anyMatch(grant -> grant.namesRole(roleName))) {
+        editor.getActor().checkRequirement(Requirement.ofOwnership(object));
+        putAccess(
+            object,
+            GrantEditor.revokeGrants(
+                editor.getActor(), access, grant -> grant.namesRole(roleName), false, true));
+      }
+    }
+    putDefaults(
+        editor.namespace.access().defaults().stream()
+            .filter(entry -> !entry.access().owner().equals(roleName))
+            .map(entry ->
+                new DefaultAccess(
+                    entry.kind(),
+                    entry.schemaName(),
+                    entry.access().removeGrants(grant -> grant.namesRole(roleName)))));
+  }
+
+  /**
+   * Throws if an object depends on the role. Restorable tables forget it, so a later role of its
+   * name gets nothing.
+   */
+  void releaseRole(String roleName) {
+    if (roleName.equals(AccessControl.ADMINISTRATORS)) {
+      return;
+    }
+    Predicate<ObjectAccess> namesRole =
+        access ->
+            access.owner().equals(roleName)
+                || access.streamGrants().anyMatch(grant -> grant.namesRole(roleName));
+    AccessControl control = editor.namespace.access();
+    Optional<String> dependent =
+        Stream.concat(
+                listObjects().stream()
+                    .filter(object -> namesRole.test(getAccess(object)))
+                    .map(Securable::toString),
+                control.defaults().stream()
+                    .filter(entry -> namesRole.test(entry.access()))
+                    .map(_ -> "a default privilege"))
+            .findFirst();
+    if (dependent.isPresent()) {
+      throw SqlException.of(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "role \"%s\" cannot be dropped because %s depends on it; run REASSIGN OWNED and DROP OWNED first",
+          roleName,
+          dependent.get());
+    }
+    putControl(
+        control.withRelations(
+            Maps.transformValues(
+                control.relations(),
+                access ->
+                    !namesRole.test(access)
+                        ? access
+                        : access.owner().equals(roleName)
+                            ? access.withOwner(AccessControl.ADMINISTRATORS)
+                            : GrantEditor.revokeGrants(
+                                editor.getActor(),
+                                access,
+                                grant -> grant.namesRole(roleName),
+                                false,
+                                true))));
+  }
+}

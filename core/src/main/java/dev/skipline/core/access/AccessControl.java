@@ -1,0 +1,123 @@
+package dev.skipline.core.access;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import dev.skipline.core.schema.Namespace;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owners and grants of all objects. An object without an entry belongs to {@link
+ * #ADMINISTRATORS}, so a catalog of an earlier release needs none.
+ *
+ * @param relations by {@link Securable#key}. It may have entries of dropped relations, whose keys
+ *     are never reused.
+ */
+public record AccessControl(
+    ObjectAccess database,
+    Map<String, ObjectAccess> schemas,
+    Map<Long, ObjectAccess> relations,
+    List<DefaultAccess> defaults) {
+  /** The protocol version that adds roles, owners and grants. */
+  public static final int FEATURE_LEVEL = 5;
+
+  /** The role that owns what any administrator creates, so that it outlasts each of them. */
+  public static final String ADMINISTRATORS = "pg_database_owner";
+
+  private static final ObjectAccess DEFAULT_RELATION =
+      ObjectAccess.createDefault(Securable.Kind.RELATION, ADMINISTRATORS);
+  private static final ObjectAccess DEFAULT_SCHEMA =
+      ObjectAccess.createDefault(Securable.Kind.SCHEMA, ADMINISTRATORS);
+  private static final ObjectAccess PUBLIC_SCHEMA =
+      grantToPublic(DEFAULT_SCHEMA, ObjectPrivilege.USAGE);
+
+  /** The access of every table that brokers compute. Each decides which rows a reader gets. */
+  public static final ObjectAccess SYSTEM_RELATION =
+      grantToPublic(DEFAULT_RELATION.removeGrants(_ -> true), ObjectPrivilege.SELECT);
+
+  public static final AccessControl INITIAL =
+      new AccessControl(
+          grantToPublic(
+              ObjectAccess.createDefault(Securable.Kind.DATABASE, ADMINISTRATORS),
+              ObjectPrivilege.CONNECT),
+          Map.of(),
+          Map.of(),
+          List.of());
+
+  public AccessControl {
+    schemas = ImmutableSortedMap.copyOf(schemas);
+    relations = ImmutableSortedMap.copyOf(relations);
+    defaults = List.copyOf(defaults);
+  }
+
+  private static ObjectAccess grantToPublic(ObjectAccess access, ObjectPrivilege privilege) {
+    return access.addGrants(
+        Stream.of(new Grant(Grant.PUBLIC, ADMINISTRATORS, Permission.of(privilege), false)));
+  }
+
+  public ObjectAccess getAccess(Securable object) {
+    return switch (object.kind()) {
+      case DATABASE -> database;
+      case SCHEMA -> schemas.getOrDefault(object.name(), getImpliedAccess(object));
+      case RELATION -> relations.getOrDefault(object.key(), DEFAULT_RELATION);
+    };
+  }
+
+  private static ObjectAccess getImpliedAccess(Securable object) {
+    if (object.kind() == Securable.Kind.RELATION) {
+      return DEFAULT_RELATION;
+    }
+    String name = object.name();
+    return name.equals(Namespace.PUBLIC_SCHEMA)
+            || name.equals(Namespace.TEMPORARY_SCHEMA)
+            || Namespace.SYSTEM_SCHEMAS.contains(name)
+        ? PUBLIC_SCHEMA
+        : DEFAULT_SCHEMA;
+  }
+
+  public AccessControl withAccess(Securable object, ObjectAccess access) {
+    ObjectAccess entry = access.equals(getImpliedAccess(object)) ? null : access;
+    return switch (object.kind()) {
+      case DATABASE -> new AccessControl(access, schemas, relations, defaults);
+      case SCHEMA ->
+          new AccessControl(database, putEntry(schemas, object.name(), entry), relations, defaults);
+      case RELATION ->
+          new AccessControl(database, schemas, putEntry(relations, object.key(), entry), defaults);
+    };
+  }
+
+  private static <K> Map<K, ObjectAccess> putEntry(
+      Map<K, ObjectAccess> entries, K key, @Nullable ObjectAccess entry) {
+    Map<K, ObjectAccess> changed = new HashMap<>(entries);
+    changed.compute(key, (_, _) -> entry);
+    return changed;
+  }
+
+  public AccessControl withRelations(Map<Long, ObjectAccess> newRelations) {
+    return new AccessControl(database, schemas, newRelations, defaults);
+  }
+
+  public AccessControl withDefaults(List<DefaultAccess> newDefaults) {
+    return new AccessControl(database, schemas, relations, newDefaults);
+  }
+
+  public AccessControl withoutSchemas(List<String> names) {
+    return new AccessControl(
+        database,
+        Maps.filterKeys(schemas, name -> !names.contains(name)),
+        relations,
+        defaults.stream()
+            .filter(entry -> entry.schemaName() == null || !names.contains(entry.schemaName()))
+            .toList());
+  }
+
+  /** Returns the stored or built-in {@link DefaultAccess#access}. */
+  public ObjectAccess getDefaultAccess(
+      Securable.Kind kind, @Nullable String schemaName, String owner) {
+    DefaultAccess builtIn = DefaultAccess.createBuiltIn(kind, schemaName, owner);
+    return defaults.stream().filter(builtIn::hasSameScope).findFirst().orElse(builtIn).access();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.skipline.planner.binder;
+
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Permission;
+import dev.skipline.core.access.Rights;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.User;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a relation with the rights of its reader: the session's role, or the owner of a view. */
+record ReadAuthorizer(BindContext context, Rights reader) {
+  /** Returns the relation with its unreadable columns denied, or throws if it has no other. */
+  Relation bindReadable(NamedRelation relation) {
+    Securable object = findObject(relation);
+    if (object == null || !context.checksPrivileges()) {
+      return RelationBinder.bindRelation(relation, context);
+    }
+    if (relation instanceof NamedRelation.StoredView view) {
+      checkViewIsCurrent(view);
+    }
+    if (exposesHiddenData(relation, object)) {
+      context.markHiddenRead();
+    }
+    Relation bound = RelationBinder.bindRelation(relation, context);
+    if (reader.hasPrivilege(object, ObjectPrivilege.SELECT)) {
+      return bound;
+    }
+    List<Column> definitions = ViewBinder.listColumns(relation, bound);
+    if (!reader.hasAnyColumnPrivilege(object, ObjectPrivilege.SELECT, definitions)) {
+      throw reader.createDenial(object, ObjectPrivilege.SELECT);
+    }
+    List<Relation.NamedColumn> columns = new ArrayList<>();
+    for (Relation.NamedColumn column : bound.columns()) {
+      Permission permission =
+          new Permission(ObjectPrivilege.SELECT, definitions.get(columns.size()).id());
+      columns.add(reader.hasPermission(object, permission) ? column : column.denyAccess(object));
+    }
+    return new Relation(bound.plan(), columns);
+  }
+
+  private static @Nullable Securable findObject(NamedRelation relation) {
+    return switch (relation) {
+      case NamedRelation.Computed _ -> null;
+      case NamedRelation.Stored stored -> Securable.ofTable(stored.table().schema());
+      case NamedRelation.StoredView view ->
+          Securable.ofView(view.name().getStoredName(), view.view());
+      case NamedRelation.MaterializedView view ->
+          Securable.ofProjection(view.table().schema(), view.rollup());
+    };
+  }
+
+  /** Whether the plan or its figures could show more than the session's role may select. */
+  private boolean exposesHiddenData(NamedRelation relation, Securable object) {
+    Rights session = context.environment.getRights();
+    if (relation instanceof NamedRelation.MaterializedView view
+        && !session.canReadAll(Securable.ofTable(view.table().schema()))) {
+      return true;
+    }
+    return (context.view != null || !(relation instanceof NamedRelation.Stored))
+        && !session.canReadAll(object);
+  }
+
+  /** A grant applies to the current text of a view, which may show less than that of a snapshot. */
+  private void checkViewIsCurrent(NamedRelation.StoredView stored) {
+    Rights session = context.environment.getRights();
+    if (!session.hasPrivilege(User.Privilege.READ)
+        && !stored
+            .view()
+            .equals(session.getNamespace().views().get(stored.name().getStoredName()))) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "view \"%s\" was changed after this transaction began",
+          stored.name());
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package dev.skipline.planner.optimizer;
+
+import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.core.type.DataType;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.plan.PlanContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * Keeps a reader's expressions that can fail away from the rows that a view hides, since an error
+ * would reveal them. journal/access-control.md has the reasons.
+ *
+ * <p>A barrier is {@code OFFSET 0}, which no rewrite crosses. This pass moves the predicates that
+ * cannot fail below it, and removes it wherever it protects nothing.
+ */
+public final class SecurityBarriers {
+  private SecurityBarriers() {}
+
+  /**
+   * What is above an operator.
+   *
+   * @param testedColumns those that predicates read
+   * @param canFail whether a rewrite could move something that can fail into the operator
+   */
+  private record Readers(BitSet testedColumns, boolean canFail) {
+    static final Readers NONE = new Readers(new BitSet(), false);
+
+    Readers addPredicates(List<? extends Expression> predicates) {
+      return new Readers(
+          collectColumnIds(predicates, testedColumns),
+          canFail || predicates.stream().anyMatch(FunctionProperties::canFail));
+    }
+
+    /** Follows the tested {@code outputs} to the {@code definitions} that compute them. */
+    Readers addDefinitions(List<ColumnReference> outputs, List<? extends Expression> definitions) {
+      return addPredicates(ScanFolding.retainRequired(definitions, outputs, testedColumns));
+    }
+  }
+
+  /** Returns {@code view} behind a barrier, unless it hides no row. */
+  public static Plan addBarrier(Plan view, PlanContext context) {
+    if (!hidesRows(view)) {
+      return view;
+    }
+    context.markSecurityBarrier();
+    return new Plan.Limit(view, 0, ScanOutput.NO_LIMIT);
+  }
+
+  private static boolean hidesRows(Plan plan) {
+    return plan instanceof Plan.Selection
+        || plan instanceof Plan.Join
+        || plan instanceof Plan.Unnest
+        || plan.getInputs().stream().anyMatch(SecurityBarriers::hidesRows);
+  }
+
+  /** {@code plan} must have its predicates pushed down, and so has the result. */
+  static Plan resolveBarriers(Plan plan) {
+    checkCalls(plan);
+    return PredicatePushdown.pushPredicates(resolveOperator(plan, Readers.NONE), List.of());
+  }
+
+  /**
+   * Raises the errors of constant arguments, such as an invalid pattern. A storage node would raise
+   * them only if pruning leaves it a chunk, which a hidden row can decide.
+   */
+  private static void checkCalls(Plan plan) {
+    PlanExpressions.listExpressions(plan).forEach(SecurityBarriers::checkCalls);
+    plan.getInputs().forEach(SecurityBarriers::checkCalls);
+  }
+
+  private static void checkCalls(Expression expression) {
+    if (expression instanceof Call call && FunctionProperties.canFail(call)) {
+      if (isCompilable(call)) {
+        var _ = ExpressionEvaluator.compile(call);
+      } else {
+        call.arguments().forEach(SecurityBarriers::checkCalls);
+      }
+    }
+  }
+
+  private static boolean isCompilable(Expression expression) {
+    return expression instanceof Call call
+        ? !BrokerExpressions.isBrokerCall(call)
+            && call.arguments().stream().allMatch(SecurityBarriers::isCompilable)
+        : !(expression instanceof Expression.Parameter);
+  }
+
+  private static Plan resolveOperator(Plan plan, Readers above) {
+    if (isBarrier(plan)) {
+      return resolveBarrier((Plan.Limit) plan, List.of(), above);
+    }
+    if (plan instanceof Plan.Selection(Plan.Limit limit, var conjuncts) && isBarrier(limit)) {
+      return resolveBarrier(limit, conjuncts, above);
+    }
+    if (plan instanceof Plan.Join join) {
+      // The keys of one input filter the other, so they decide which of its rows can fail.
+      Readers readers = above.addPredicates(join.conditions());
+      BiFunction<Plan, Plan, Plan> resolveInput =
+          (input, other) ->
+              resolveOperator(
+                  input, new Readers(readers.testedColumns, readers.canFail || canFail(other)));
+      return join.withInputs(
+          List.of(
+              resolveInput.apply(join.left(), join.right()),
+              resolveInput.apply(join.right(), join.left())));
+    }
+    return plan.mapInputs(input ->
+        resolveOperator(
+            input,
+            switch (plan) {
+              case Plan.Selection selection -> above.addPredicates(selection.conjuncts());
+              case Plan.Project project ->
+                  above.addDefinitions(project.outputs(), project.expressions());
+              case Plan.Aggregate aggregate ->
+                  above.addDefinitions(aggregate.getKeyOutputs(), aggregate.groups().keys());
+              case Plan.Union union -> above.addDefinitions(union.outputs(), input.outputs());
+              default -> above;
+            }));
+  }
+
+  private static boolean canFail(Plan plan) {
+    return PlanExpressions.listExpressions(plan).stream().anyMatch(FunctionProperties::canFail)
+        || plan.getInputs().stream().anyMatch(SecurityBarriers::canFail);
+  }
+
+  private static boolean isBarrier(Plan plan) {
+    return plan instanceof Plan.Limit(_, long offset, long count)
+        && offset == 0
+        && count == ScanOutput.NO_LIMIT;
+  }
+
+  private static Plan resolveBarrier(
+      Plan.Limit barrier, List<Expression> conjuncts, Readers above) {
+    if (!above.addPredicates(conjuncts).canFail || filtersOnlyInScans(barrier.input())) {
+      // The barriers of views within this one now face the reader's predicates.
+      return resolveOperator(PredicatePushdown.pushPredicates(barrier.input(), conjuncts), above);
+    }
+    List<Expression> below = new ArrayList<>();
+    List<Expression> remaining = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (!FunctionProperties.canFail(conjunct)) {
+        below.add(conjunct);
+      } else {
+        remaining.add(conjunct);
+        if (isCompilable(conjunct)) {
+          addImpliedBounds(FilterTranslator.translate(conjunct), below);
+        }
+      }
+    }
+    Plan resolved =
+        barrier.withInputs(
+            List.of(
+                resolveOperator(
+                    PredicatePushdown.pushPredicates(barrier.input(), below), Readers.NONE)));
+    return remaining.isEmpty() ? resolved : new Plan.Selection(resolved, remaining);
+  }
+
+  /**
+   * Whether only scans remove rows. A scan evaluates the conjuncts that can fail in their order, in
+   * which the view's come first.
+   */
+  private static boolean filtersOnlyInScans(Plan plan) {
+    return switch (plan) {
+      case Plan.Selection _ -> foldsIntoScan(plan);
+      case Plan.Scan _ -> true;
+      case Plan.Limit _ when !isBarrier(plan) -> true;
+      case Plan.Project _,
+          Plan.Aggregate _,
+          Plan.Sort _,
+          Plan.Union _,
+          Plan.Window _,
+          Plan.Limit _ ->
+          plan.getInputs().stream().allMatch(SecurityBarriers::filtersOnlyInScans);
+      default -> false;
+    };
+  }
+
+  private static boolean foldsIntoScan(Plan plan) {
+    return plan instanceof Plan.Scan
+        || ((plan instanceof Plan.Selection || plan instanceof Plan.Project || isBarrier(plan))
+            && PlanExpressions.listExpressions(plan).stream()
+                .noneMatch(BrokerExpressions::requiresBroker)
+            && foldsIntoScan(plan.getInputs().getFirst()));
+  }
+
+  /** Lets a predicate such as {@code start_time::date = '2027-01-05'} prune from above. */
+  private static void addImpliedBounds(Filter filter, List<Expression> bounds) {
+    if (filter instanceof Filter.And and) {
+      and.operands().forEach(operand -> addImpliedBounds(operand, bounds));
+    } else if (filter instanceof Filter.InDomain(ColumnReference column, LongDomain domain)
+        && (column.type().kind().isDateTime() || column.type().kind().isInteger())
+        && !domain.includesNull()
+        && !domain.isEmpty()) {
+      long[] keys = domain.bounds();
+      addBound(">=", column, keys[0], bounds);
+      addBound("<=", column, keys[keys.length - 1], bounds);
+    }
+  }
+
+  private static void addBound(
+      String operator, ColumnReference column, long key, List<Expression> bounds) {
+    if (key != Long.MIN_VALUE && key != Long.MAX_VALUE) {
+      bounds.add(
+          new Call(operator, List.of(column, new Constant(key, column.type())), DataType.BOOLEAN));
+    }
+  }
+}
