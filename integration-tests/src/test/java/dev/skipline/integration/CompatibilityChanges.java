@@ -67,11 +67,16 @@ final class CompatibilityChanges {
               new StringReader("3,2027-01-05 14:00,30,1234567890.25\n"));
     }
     cluster.waitUntilResult("SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0");
+    CompatibilityAccess.writeGrants(cluster, schema);
     CompatibilityLearning.writeLearnedProjections(cluster, schema);
   }
 
   static void assertSchemas(TestCluster cluster) throws Exception {
     CompatibilityLearning.assertLearnedProjections(cluster, SCHEMAS);
+    for (String owner :
+        cluster.queryRows("SELECT name FROM system.users WHERE name LIKE '%owner'")) {
+      CompatibilityAccess.assertGrants(cluster, owner.replace("_owner", ""));
+    }
     for (String schema : SCHEMAS) {
       try (Connection connection = connectToSchema(cluster, schema)) {
         assertThat(TestCluster.queryRows(connection, ORDERS_QUERY))

@@ -67,7 +67,7 @@ class CompatibilityTest {
       }
       assertThat(
               cluster.queryRows(
-                  "SELECT tablename FROM pg_tables WHERE schemaname = 'public' UNION ALL SELECT name FROM system.users"))
+                  "SELECT tablename FROM pg_tables WHERE schemaname = 'public' UNION ALL SELECT name FROM system.users WHERE name NOT LIKE 'in\\_%'"))
           .containsExactlyInAnyOrderElementsOf(expectedNames);
       String[] members = cluster.listNodeIds(Role.CATALOG).toArray(String[]::new);
       for (String member : members) {
@@ -115,6 +115,14 @@ class CompatibilityTest {
     try (TestCluster cluster = CompatibilityData.extractArchive("protocol-4.tar.zst")) {
       cluster.startAllNodes();
       CompatibilityReruns.assertPartialRerunsAreRefused(cluster);
+    }
+  }
+
+  @Test
+  void usersOfProtocolVersion4KeepTheirAccess() throws Exception {
+    try (TestCluster cluster = CompatibilityData.extractArchive("protocol-4.tar.zst")) {
+      cluster.startAllNodes();
+      CompatibilityAccess.assertUpgradeKeepsAccess(cluster);
     }
   }
 

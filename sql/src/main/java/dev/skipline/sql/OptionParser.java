@@ -87,6 +87,9 @@ final class OptionParser {
     if (tokens.accept("time", "zone")) {
       return "timezone";
     }
+    if (tokens.accept("session", "authorization")) {
+      return "session_authorization";
+    }
     if (tokens.accept("names")) {
       return "client_encoding";
     }

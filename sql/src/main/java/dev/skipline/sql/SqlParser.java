@@ -8,9 +8,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Parses SQL text in one pass. journal/sql-parser.md explains why it is not a library. */
 public final class SqlParser {
@@ -141,6 +143,8 @@ public final class SqlParser {
           case "lock" -> this::parseLock;
           case "unlisten" -> this::parseUnlisten;
           case "discard" -> this::parseDiscard;
+          case "prepare" -> this::parsePrepare;
+          case "execute" -> this::parseExecute;
           case "deallocate" -> this::parseDeallocate;
           case "insert" -> new WriteParser(tokens, queries)::parseInsert;
           case "truncate" -> new WriteParser(tokens, queries)::parseTruncate;
@@ -154,12 +158,10 @@ public final class SqlParser {
               "checkpoint",
               "cluster",
               "do",
-              "execute",
               "import",
               "listen",
               "load",
               "notify",
-              "prepare",
               "refresh",
               "reindex",
               "security",
@@ -225,7 +227,14 @@ public final class SqlParser {
     if (tokens.accept("transaction")) {
       return new SqlStatement.SetTransaction(parseTransactionModes(""), true);
     }
-    if (tokens.isAt("authorization") || tokens.isAt("constraints")) {
+    if (tokens.accept("authorization") || tokens.accept("session", "authorization")) {
+      return new SqlStatement.SetSetting(
+          "session_authorization",
+          tokens.accept("default") ? null : OptionParser.parseValue(tokens),
+          local,
+          "SET");
+    }
+    if (tokens.isAt("constraints")) {
       throw tokens.createUnsupportedError("SET ");
     }
     return OptionParser.parseAssignment(tokens, local);
@@ -303,6 +312,36 @@ public final class SqlParser {
       throw tokens.createUnsupportedError("DISCARD ");
     }
     return new SqlStatement.DiscardAll();
+  }
+
+  private SqlStatement parsePrepare() {
+    tokens.rejectKeywords("transaction");
+    String name = tokens.readIdentifier();
+    List<TypeName> types =
+        tokens.isAt("(")
+            ? tokens.readParenthesizedList(() -> TypeParser.parseType(tokens))
+            : List.of();
+    tokens.expect("as");
+    tokens.rejectKeywords("insert", "update", "delete", "merge");
+    Token first = tokens.peekToken(0);
+    var _ = queries.parseQuery();
+    return new SqlStatement.Prepare(name, types, tokens.getTextFrom(first));
+  }
+
+  private SqlStatement parseExecute() {
+    String name = tokens.readIdentifier();
+    List<Optional<String>> values =
+        tokens.isAt("(") ? tokens.readParenthesizedList(this::parseLiteral) : List.of();
+    return new SqlStatement.ExecutePrepared(
+        name, values.stream().<@Nullable String>map(value -> value.orElse(null)).toList());
+  }
+
+  private Optional<String> parseLiteral() {
+    int length = tokens.isAt("-") ? 2 : 1;
+    if (!Set.of(",", ")").contains(tokens.peekSymbol(length))) {
+      throw SqlErrors.createUnsupportedError("an argument of EXECUTE that is no literal");
+    }
+    return tokens.accept("null") ? Optional.empty() : Optional.of(OptionParser.parseValue(tokens));
   }
 
   private SqlStatement parseDeallocate() {

@@ -231,6 +231,8 @@ public sealed interface SqlStatement
         case CloseCursor close -> close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
         case NoOperation(String tag) -> tag;
         case Deallocate deallocate -> deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
+        case Prepare _ -> "PREPARE";
+        case ExecutePrepared _ -> "EXECUTE";
         case Begin begin -> begin.tag();
         case Commit _ -> "COMMIT";
         case Rollback _, RollbackToSavepoint _ -> "ROLLBACK";
@@ -261,6 +263,12 @@ public sealed interface SqlStatement
 
   /** SHOW; a null {@code name} is ALL. */
   record Show(@Nullable String name) implements SessionCommand {}
+
+  record Prepare(String name, List<TypeName> parameterTypes, String queryText)
+      implements SessionCommand {}
+
+  /** EXECUTE, with the text of each literal, or null for NULL. */
+  record ExecutePrepared(String name, List<@Nullable String> values) implements SessionCommand {}
 
   /** DEALLOCATE; a null {@code name} is ALL. */
   record Deallocate(@Nullable String name) implements SessionCommand {}

@@ -23,6 +23,7 @@ record AlterDefaultTask(SqlStatement.AlterDefault statement) implements Definiti
           Setting.REPLACE_LOAD_ID,
           Setting.REPLACE_LOAD_IDS,
           Setting.ROLE,
+          Setting.SESSION_AUTHORIZATION,
           Setting.TIME_ZONE_RULES,
           Setting.TRANSACTION_ISOLATION,
           Setting.TRANSACTION_READ_ONLY);

@@ -20,7 +20,7 @@ record DefinitionContext(QueryProcessor processor, SessionDatabase database) {
 
   String resolveRoleName(RoleName role) {
     return requireNonNullElse(
-        role.name(), role.isSessionUser() ? processor.getLoginUser().name() : getUserName());
+        role.name(), role.isSessionUser() ? processor.getSessionUserName() : getUserName());
   }
 
   Namespace getNamespace() {

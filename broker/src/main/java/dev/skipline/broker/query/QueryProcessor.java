@@ -293,8 +293,8 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     return null;
   }
 
-  public User getLoginUser() {
-    return statement.getLoginUser();
+  public String getSessionUserName() {
+    return statement.getSessionUserName();
   }
 
   public SpillSpace getSpillSpace() {

@@ -41,7 +41,7 @@ final class SessionFunctions {
           BrokerFunction.of(TEXT, _ -> "PostgreSQL " + Setting.SERVER_VERSION.getDefaultValue());
       case "current_user", "current_role", "user" ->
           BrokerFunction.of(TEXT, _ -> statement.getUser().name());
-      case "session_user" -> BrokerFunction.of(TEXT, _ -> session.loginUser.name());
+      case "session_user" -> BrokerFunction.of(TEXT, _ -> statement.getSessionUserName());
       case "current_database", "current_catalog" ->
           BrokerFunction.of(TEXT, _ -> RelationName.DATABASE);
       case "current_schema" ->
@@ -100,8 +100,9 @@ final class SessionFunctions {
       BrokerFunction.Arguments arguments, SqlSession session, RunningStatement statement) {
     String name = arguments.getText(0);
     String value = arguments.getText(1);
-    if (Setting.getByName(name) == Setting.ROLE && !value.equals(Setting.ROLE.getDefaultValue())) {
-      var _ = statement.getRights().resolveUser(session.loginUser.name()).switchRole(value);
+    Setting setting = Setting.getByName(name);
+    if (setting.selectsRole()) {
+      statement.checkRoleSettings(statement.getSettings().withValue(setting, value));
     }
     return session.changeSetting(name, value, arguments.getLong(2) != 0);
   }

@@ -39,6 +39,7 @@ import dev.skipline.planner.binder.Parameters;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.sql.Query;
+import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlStatement;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -351,6 +352,9 @@ final class SqlSession implements Session {
       case SqlStatement.RollbackToSavepoint(String name) -> transaction.rollBackToSavepoint(name);
       case SqlStatement.CloseCursor(String name) -> cursors.closeCursor(name);
       case SqlStatement.NoOperation _ -> {}
+      case SqlStatement.Prepare _, SqlStatement.ExecutePrepared _ ->
+          throw SqlErrors.createUnsupportedError(
+              command.getTag() + " outside the simple query protocol");
       // The protocol layer holds the prepared statements and drops them itself.
       case SqlStatement.Deallocate _, SqlStatement.Show _ -> {}
     }
@@ -358,7 +362,11 @@ final class SqlSession implements Session {
   }
 
   private void setValue(Setting setting, @Nullable String value, boolean isLocal) {
-    if (setting == Setting.ROLE && value != null && !value.equals(setting.getDefaultValue())) {
+    // As in PostgreSQL, another session user ends SET ROLE.
+    if (setting == Setting.SESSION_AUTHORIZATION) {
+      transaction.setValue(Setting.ROLE, Setting.ROLE.getDefaultValue(), isLocal);
+    }
+    if (setting.selectsRole() && value != null && !value.equals(setting.getDefaultValue())) {
       Settings settings = transaction.getSettings().withValue(setting, value);
       try (RunningStatement statement =
           statements.startStatement("SET ROLE", List.of(), 0, settings)) {

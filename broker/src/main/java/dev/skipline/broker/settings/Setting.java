@@ -49,6 +49,8 @@ public enum Setting {
   /** The PostgreSQL version whose syntax and catalog columns clients may assume. */
   SERVER_VERSION("server_version", "15.0 (Skipline)", true),
   SERVER_VERSION_NUM("server_version_num", "150000", false),
+  /** Empty for the user of the login. Each statement checks that this user has ADMIN. */
+  SESSION_AUTHORIZATION("session_authorization", "", false, SettingValues::parseText),
   CACHE("skipline.cache", "on", false, SettingValues::parseSwitch),
   DISTRIBUTION("skipline.distribution", "auto", false, SettingValues::parseDistribution),
   LOAD_ID("skipline.load_id", "", false, SettingValues::parseText),
@@ -105,6 +107,11 @@ public enum Setting {
 
   public String getSqlName() {
     return sqlName;
+  }
+
+  /** Whether it selects the role whose privileges apply. */
+  public boolean selectsRole() {
+    return this == ROLE || this == SESSION_AUTHORIZATION;
   }
 
   public String getDefaultValue() {

@@ -9,6 +9,7 @@ import dev.skipline.sql.SearchPath;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -100,10 +101,12 @@ public final class Settings {
     return getValue(setting).equals("on");
   }
 
-  /** Returns the role of SET ROLE, or null if the session's user acts. */
-  public @Nullable String findRoleName() {
-    String name = getValue(Setting.ROLE);
-    return name.equals(Setting.ROLE.getDefaultValue()) ? null : name;
+  /**
+   * Returns the value of a setting that {@linkplain Setting#selectsRole selects a role}, if it is
+   * set.
+   */
+  public Optional<String> findRoleName(Setting setting) {
+    return Optional.of(getValue(setting)).filter(name -> !name.equals(setting.getDefaultValue()));
   }
 
   public SearchPath getSearchPath() {

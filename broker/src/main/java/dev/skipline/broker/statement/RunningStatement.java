@@ -185,12 +185,28 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private Rights resolveRights(Snapshot latest) {
     Rights login =
         new Rights(owner.resolveUser(latest.getUsers()), latest.getUsers(), latest.getNamespace());
-    String roleName = settings.findRoleName();
-    if (roleName != null && featureLevel < AccessControl.FEATURE_LEVEL) {
+    return selectRole(login, settings);
+  }
+
+  /** Throws unless the user may act as the roles that {@code changed} selects. */
+  public void checkRoleSettings(Settings changed) {
+    var _ = selectRole(getRights().resolveUser(owner.getLoginUser().name()), changed);
+  }
+
+  private Rights selectRole(Rights login, Settings selection) {
+    Optional<String> userName = selection.findRoleName(Setting.SESSION_AUTHORIZATION);
+    Optional<String> roleName = selection.findRoleName(Setting.ROLE);
+    if (featureLevel < AccessControl.FEATURE_LEVEL
+        && (userName.isPresent() || roleName.isPresent())) {
       throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "SET ROLE needs `skipline admin finalize-upgrade`");
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "acting as another role needs `skipline admin finalize-upgrade`");
     }
-    return roleName == null ? login : login.switchRole(roleName);
+    if (userName.isPresent() && !userName.get().equals(login.getUser().name())) {
+      login.checkPrivilege(User.Privilege.ADMIN);
+    }
+    Rights session = userName.map(login::switchRole).orElse(login);
+    return roleName.map(session::switchRole).orElse(session);
   }
 
   /**
@@ -209,8 +225,8 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     return getRights().getUser();
   }
 
-  public User getLoginUser() {
-    return owner.getLoginUser();
+  public String getSessionUserName() {
+    return settings.findRoleName(Setting.SESSION_AUTHORIZATION).orElse(owner.getLoginUser().name());
   }
 
   /**
@@ -241,11 +257,12 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
 
   private Authorization createAuthorization(
       User.@Nullable Privilege privilege, @Nullable List<Requirement> requirements) {
+    User login = owner.getLoginUser();
     return new Authorization(
-        getLoginUser().name(),
-        getLoginUser().id(),
+        login.name(),
+        login.id(),
         privilege,
-        settings.findRoleName(),
+        getUser().hasSameIdentity(login) ? null : getUser().name(),
         requirements);
   }
 

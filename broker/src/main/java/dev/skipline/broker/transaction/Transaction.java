@@ -304,8 +304,10 @@ public final class Transaction {
   public void resetSettingsExceptRole() {
     SettingState previous = settings;
     resetSettings();
-    setValue(Setting.ROLE, previous.lasting.getValue(Setting.ROLE), false);
-    setValue(Setting.ROLE, previous.effective.getValue(Setting.ROLE), true);
+    for (Setting setting : List.of(Setting.SESSION_AUTHORIZATION, Setting.ROLE)) {
+      setValue(setting, previous.lasting.getValue(setting), false);
+      setValue(setting, previous.effective.getValue(setting), true);
+    }
   }
 
   public void beginBlock() {

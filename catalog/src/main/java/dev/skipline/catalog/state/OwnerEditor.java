@@ -190,10 +190,13 @@ record OwnerEditor(StateEditor editor) {
   void setOwner(Securable object, String owner) {
     checkExists(object);
     Rights actor = editor.getActor();
-    if (getAccess(object).owner().equals(owner)) {
+    boolean isUnchanged = getAccess(object).owner().equals(owner);
+    if (!isUnchanged || object.kind() == Securable.Kind.RELATION) {
+      actor.checkRequirement(Requirement.ofOwnership(object));
+    }
+    if (isUnchanged) {
       return;
     }
-    actor.checkRequirement(Requirement.ofOwnership(object));
     Rights newOwner = checkNewOwner(owner);
     if (object.kind() == Securable.Kind.SCHEMA) {
       actor.checkRequirement(Requirement.of(Securable.DATABASE, ObjectPrivilege.CREATE));

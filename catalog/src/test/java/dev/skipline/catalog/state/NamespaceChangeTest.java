@@ -4,15 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.catalog.TestCatalog;
+import dev.skipline.core.access.AccessChange;
+import dev.skipline.core.access.Grant;
+import dev.skipline.core.access.ObjectAccess;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Permission;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.View;
 import dev.skipline.core.type.DataType;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +119,75 @@ class NamespaceChangeTest {
     assertThat(replacement.id()).isNotEqualTo(rollup.id());
     assertThat(namespace.views()).containsKey("busy");
     assertThat(namespace.getComments(Namespace.getCommentKey(replacement))).containsValue("Load");
+  }
+
+  @Test
+  void replacedRollupKeepsItsOwnerAndGrants() {
+    catalog.changeSchema(new SchemaChange.CreateUser(new User("ann", 1, "", Set.of())));
+    catalog.changeSchema(new SchemaChange.CreateProjection(tableId, createRollup()));
+    TableSchema table = catalog.getTable().schema();
+    Projection rollup = table.projections().getFirst();
+    var clause =
+        new AccessChange.GrantClause(
+            AccessChange.Action.GRANT,
+            List.of(Permission.of(ObjectPrivilege.SELECT)),
+            false,
+            List.of(Grant.PUBLIC),
+            false);
+    catalog.changeSchema(
+        new SchemaChange.ChangeAccess(
+            new AccessChange.ChangeGrants(Securable.ofProjection(table, rollup), clause)));
+    catalog.changeSchema(
+        new SchemaChange.ChangeAccess(new AccessChange.SetOwner(Securable.ofTable(table), "ann")));
+
+    catalog.changeSchema(
+        SchemaChange.ChangeAll.replaceProjection(
+            tableId, rollup, rollup, catalog.getState().namespace()));
+
+    CatalogState decoded =
+        CatalogCodec.decodeRecord(
+                CatalogSnapshot.class,
+                CatalogCodec.encodeRecord(CatalogSnapshot.of(catalog.getState())))
+            .toState();
+    assertThat(decoded.namespace()).isEqualTo(catalog.getState().namespace());
+    ObjectAccess access =
+        decoded
+            .namespace()
+            .access()
+            .getAccess(
+                Securable.ofProjection(
+                    table, catalog.getTable().schema().projections().getFirst()));
+    assertThat(access.owner()).isEqualTo("ann");
+    assertThat(access.getGrants(Grant.PUBLIC)).extracting(Grant::grantor).containsExactly("ann");
+  }
+
+  @Test
+  void changesOfProtocolVersion4StoreNoOwnerOrRoleAttribute() {
+    User admin = new User("second", 1, "", Set.of(User.Privilege.ADMIN));
+    catalog.changeSchema(new SchemaChange.CreateUser(admin));
+    catalog.changeSchema(new SchemaChange.CreateUser(new User("dropped", 2, "", Set.of())));
+    CatalogState state = catalog.getState();
+    for (SchemaChange change :
+        List.of(
+            TestCatalog.createTable("later"),
+            new SchemaChange.CreateProjection(tableId, createRollup()),
+            new SchemaChange.DropUser("dropped"))) {
+      state =
+          TransactionRules.applyStep(
+                  state,
+                  new CatalogCommand.Authorized(
+                      List.of(Authorization.of(admin, User.Privilege.ADMIN)),
+                      new CatalogCommand.ChangeSchema(change)),
+                  0)
+              .state();
+    }
+
+    assertThat(CatalogSnapshot.of(state).namespace()).isNull();
+    assertThat(
+            new String(
+                CatalogCodec.encodeRecord(CatalogSnapshot.of(state)), StandardCharsets.ISO_8859_1))
+        .contains("second")
+        .doesNotContain("attributes");
   }
 
   @Test

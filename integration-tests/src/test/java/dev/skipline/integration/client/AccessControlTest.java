@@ -15,6 +15,7 @@ import dev.skipline.integration.CommandResult;
 import dev.skipline.integration.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -29,6 +30,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -138,9 +140,9 @@ class AccessControlTest {
         executeSql(ann, "SET skipline.distribution = " + distribution);
         for (String query : queries) {
           String sql = query.formatted("mart." + view);
-          // OFFSET keeps every expression above the view, so it gives the expected rows.
+          // LIMIT keeps every expression above the view, so it gives the expected rows.
           List<String> expected =
-              queryRows(ann, query.formatted("(SELECT * FROM mart." + view + " OFFSET 0) v"));
+              queryRows(ann, query.formatted("(SELECT * FROM mart." + view + " LIMIT 1000000) v"));
           assertThatCode(() ->
                   assertThat(queryRows(ann, sql)).containsExactlyInAnyOrderElementsOf(expected))
               .as(sql)
@@ -151,13 +153,77 @@ class AccessControlTest {
     }
   }
 
-  @Test
-  void errorOfAConstantDoesNotShowWhetherAHiddenRowExists() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE region <> 0",
+        "WHERE md5(region::text) !~ '^cfcd'",
+        "JOIN raw.regions USING (region) WHERE manager <> 'nobody'"
+      })
+  void errorsDoNotDistinguishAHiddenRowFromAnAbsentOne(String restriction) throws Exception {
+    cluster.executeSql(
+        "CREATE OR REPLACE VIEW mart.timed AS SELECT id, code, day, day::timestamp AS start FROM raw.calls "
+            + restriction);
+    List<String> expressions =
+        List.of(
+            "code ~ '('",
+            "code LIKE '%\\'",
+            "code LIKE 'c\\'",
+            "substr(code, 1, -1)",
+            "repeat(code, 100000000)",
+            "code::varchar(2)",
+            "id::numeric(1, 1)",
+            "id / 0",
+            "id % 0",
+            "round(id, 100000)",
+            "date_trunc('unknown', start)",
+            "date_trunc('timezone', start)",
+            "extract(timezone FROM start)",
+            "extract(hour FROM day)",
+            "start AT TIME ZONE 'Nowhere'",
+            "start AT TIME ZONE interval '2000000000 hours'",
+            "start AT TIME ZONE interval '1 month'",
+            "date_bin('1 month', start, '2027-01-01')",
+            "date_bin('0 seconds', start, '2027-01-01')",
+            "date_bin('-1 day', start, '2027-01-01')",
+            "date_bin('100000000 days', start, '2028-01-01')",
+            "date_bin('3000000 days', start, '2028-01-01')",
+            "(ARRAY[code])[id]",
+            "to_char(start, 'FF9')");
+    SoftAssertions softly = new SoftAssertions();
     try (Connection ann = connectAs("ann")) {
-      for (int id : List.of(4, 4_000_000)) {
-        assertFails(
-            ann, "SELECT id FROM mart.filtered WHERE id = " + id + " AND code ~ '('", "2201B");
+      for (String expression : expressions) {
+        for (String query :
+            List.of(
+                "SELECT 1 FROM mart.timed WHERE id = %d AND (%s)::text <> code",
+                "SELECT %2$s FROM mart.timed WHERE id = %1$d",
+                "SELECT %2$s, count(*) FROM mart.timed WHERE id = %1$d GROUP BY 1")) {
+          softly
+              .assertThat(describeOutcome(ann, query.formatted(4, expression)))
+              .as(query.formatted(4, expression))
+              .isEqualTo(describeOutcome(ann, query.formatted(4_000_000, expression)));
+        }
       }
+      for (String call :
+          List.of(
+              "approx_percentile(id, 5)",
+              "percentile_cont(5) WITHIN GROUP (ORDER BY id)",
+              "ntile(0) OVER ()")) {
+        String query = "SELECT " + call + " FROM mart.timed WHERE id = ";
+        softly
+            .assertThat(describeOutcome(ann, query + 4))
+            .as(query)
+            .isEqualTo(describeOutcome(ann, query + 4_000_000));
+      }
+    }
+    softly.assertAll();
+  }
+
+  private static String describeOutcome(Connection connection, String sql) {
+    try {
+      return queryRows(connection, sql).toString();
+    } catch (SQLException failure) {
+      return failure.getSQLState();
     }
   }
 
@@ -191,6 +257,8 @@ class AccessControlTest {
               "GRANT SELECT ON mart.masked TO auditors",
               "GRANT auditors TO ann",
               "SET ROLE admin",
+              "SET SESSION AUTHORIZATION bob",
+              "SELECT set_config('session_authorization', 'admin', false)",
               "SELECT set_config('role', 'admin', false)",
               "ALTER ROLE ann SUPERUSER",
               "GRANT READ TO ann",
@@ -288,7 +356,7 @@ class AccessControlTest {
       assertThatThrownBy(prepared::executeQuery).hasFieldOrPropertyWithValue("SQLState", "42501");
       executeSql(ann, "ROLLBACK TO before_revocation");
       cluster.executeSql(
-          "CREATE OR REPLACE VIEW raw.notes AS SELECT left(note, 1) AS note FROM mart.notes; CREATE VIEW mart.initials AS TABLE raw.notes; GRANT SELECT ON raw.notes TO ann; GRANT USAGE ON SCHEMA raw TO ann");
+          "CREATE OR REPLACE VIEW raw.notes AS SELECT left(note, 1) AS note FROM mart.notes;  GRANT SELECT ON raw.notes TO ann; GRANT USAGE ON SCHEMA raw TO ann");
       assertFails(ann, "TABLE raw.notes", "40001");
     } finally {
       cluster.executeSql("REVOKE USAGE ON SCHEMA raw FROM ann");
@@ -340,6 +408,41 @@ class AccessControlTest {
           .hasFieldOrPropertyWithValue("SQLState", "42501");
     }
     assertThat(cluster.queryRows("SELECT id FROM raw.feed")).containsExactly("3");
+  }
+
+  @Test
+  void columnPrivilegeLimitsALoad() throws Exception {
+    cluster.executeSql("CREATE TABLE tags (id int, tag text); GRANT INSERT (id) ON tags TO bob");
+    try (Connection bob = connectAs("bob")) {
+      var copy = bob.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(() -> copyCsv(bob, "tags", "1,a\n"))
+          .hasFieldOrPropertyWithValue("SQLState", "42501");
+      copy.copyIn(
+          "COPY tags (id) FROM STDIN WITH (FORMAT csv, DETECT, IGNORE_EXTRA_COLUMNS)",
+          new StringReader("id,tag\n2,b\n"));
+    }
+    assertThat(cluster.queryRows("TABLE tags")).containsExactly("2|null");
+  }
+
+  @Test
+  void sqlPreparedStatementIsCheckedAtEachExecution() throws Exception {
+    cluster.executeSql("CREATE TABLE mart.pairs AS SELECT 1 AS id, 'one'::text AS name");
+    try (Connection ann =
+        cluster.connect(
+            "broker-1", Map.of("user", "ann", "password", PASSWORD, "preferQueryMode", "simple"))) {
+      executeSql(
+          ann,
+          "PREPARE find (int) AS SELECT name || coalesce($2, '?') FROM mart.pairs WHERE id = $1");
+      assertThat(queryRows(ann, "EXECUTE find (1, '!')")).containsExactly("one!");
+      assertThat(queryRows(ann, "EXECUTE find ('1', NULL)")).containsExactly("one?");
+      assertFails(ann, "EXECUTE find (1)", "42601");
+      assertFails(ann, "EXECUTE find (1 + 1, 'a')", "0A000");
+      assertFails(ann, "PREPARE find AS SELECT 1", "42P05");
+      cluster.executeSql("REVOKE ALL ON mart.pairs FROM analysts");
+      assertFails(ann, "EXECUTE find (1, '!')", "42501");
+      executeSql(ann, "DEALLOCATE find");
+      assertFails(ann, "EXECUTE find (1, '!')", "26000");
+    }
   }
 
   private static CommandResult loadFile(Path file, int id, String... options) throws Exception {
@@ -476,6 +579,12 @@ class AccessControlTest {
       assertFails(dan, "DROP ROLE created", "42501");
       executeSql(dan, "DISCARD ALL");
       assertThat(queryRows(dan, "SELECT current_user")).containsExactly("dan");
+    }
+    try (Connection admin = cluster.connect()) {
+      executeSql(admin, "SET ROLE operators; SET SESSION AUTHORIZATION dan; RESET ALL");
+      assertThat(queryRows(admin, "SELECT current_user, session_user")).containsExactly("dan|dan");
+      assertFails(admin, "SET ROLE operators", "42501");
+      executeSql(admin, "RESET SESSION AUTHORIZATION; DROP ROLE created");
     }
   }
 

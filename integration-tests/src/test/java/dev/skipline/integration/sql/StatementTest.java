@@ -110,7 +110,7 @@ class StatementTest extends SqlTestBase {
         "COPY r FROM STDIN WHERE n > 0",
         "COPY r TO STDOUT (FORMAT binary, HEADER)",
         "EXPLAIN (BUFFERS) TABLE r",
-        "SET ROLE other");
+        "SET CONSTRAINTS ALL DEFERRED");
   }
 
   @Test

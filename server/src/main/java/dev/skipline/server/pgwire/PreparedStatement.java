@@ -16,10 +16,12 @@ import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.ObjectVector;
 import java.lang.ref.SoftReference;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a Parse message. It is analyzed only if the client needs the inferred types. */
@@ -173,12 +175,33 @@ final class PreparedStatement {
           count,
           parameterTypes.length);
     }
+    return decodeParameters(formats.expand(count), _ -> body.readValue(), session);
+  }
+
+  /** Converts the arguments of EXECUTE. */
+  List<Expression.Constant> parseParameters(List<@Nullable String> values, Session session) {
+    if (values.size() != parameterTypes.length) {
+      throw SqlException.of(
+          SqlState.SYNTAX_ERROR,
+          "EXECUTE supplies %d parameters, but the prepared statement requires %d",
+          values.size(),
+          parameterTypes.length);
+    }
+    return decodeParameters(
+        new boolean[values.size()],
+        index ->
+            values.get(index) instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : null,
+        session);
+  }
+
+  private List<Expression.Constant> decodeParameters(
+      boolean[] isBinary, IntFunction<byte @Nullable []> readValue, Session session) {
+    int count = isBinary.length;
     boolean needsValues = !inferRepeatedTypes(session);
-    boolean[] isBinary = formats.expand(count);
     TextFormat textFormat = new TextFormat(session.getTimeZone());
     List<Expression.Constant> parameters = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
-      byte[] bytes = body.readValue();
+      byte[] bytes = readValue.apply(index);
       if (bytes != null && isBinary[index] && parameterTypes[index].kind() == TypeKind.UNKNOWN) {
         inferTypes(session);
       }

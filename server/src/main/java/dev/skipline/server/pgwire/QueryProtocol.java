@@ -12,7 +12,9 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.type.PostgresType;
 import dev.skipline.server.session.StatementMetrics;
+import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlStatement;
 import java.io.IOException;
 import java.util.Arrays;
@@ -196,10 +198,7 @@ final class QueryProtocol implements AutoCloseable {
       writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
     }
     for (int index = 0; index < parsed.size(); index++) {
-      PreparedStatement statement = new PreparedStatement(sql, parsed.get(index), NO_OIDS);
-      try (Portal portal =
-          new Portal(
-              session, stalls, statement, parsed.get(index), List.of(), FormatCodes.ALL_TEXT, 0)) {
+      try (Portal portal = createSimplePortal(sql, parsed.get(index))) {
         if (portal.getResultColumns() != null) {
           portal.describeResult(writer, true);
         }
@@ -210,6 +209,52 @@ final class QueryProtocol implements AutoCloseable {
         completeCommand(portal, tag);
       }
     }
+  }
+
+  /** PREPARE and EXECUTE share their statements with Parse and Bind messages. pg_dump uses them. */
+  private Portal createSimplePortal(String sql, ParsedStatement parsed) {
+    if (parsed.statement() instanceof SqlStatement.ExecutePrepared(String name, var values)) {
+      session.checkTransactionAccepts(parsed);
+      PreparedStatement statement = statements.get(name);
+      if (statement.loadParsed(session) == null) {
+        throw SqlErrors.createUnsupportedError("EXECUTE of an empty statement");
+      }
+      currentSql = statement.getSql();
+      List<Expression.Constant> parameters =
+          TaskMemory.callBound(
+              control.getMemory(), () -> statement.parseParameters(values, session));
+      return new Portal(
+          session,
+          stalls,
+          statement,
+          statement.loadParsed(session),
+          parameters,
+          FormatCodes.ALL_TEXT,
+          0);
+    }
+    currentSql = sql;
+    ParsedStatement remaining = parsed;
+    if (parsed.statement()
+        instanceof SqlStatement.Prepare(String name, var types, String queryText)) {
+      currentSql = queryText;
+      PreparedStatement statement =
+          new PreparedStatement(
+              queryText,
+              session.parseStatements(queryText).getFirst(),
+              types.stream().mapToInt(type -> PostgresType.getOid(type.type())).toArray());
+      var _ = statement.inferTypes(session);
+      statements.put(name, statement);
+      remaining =
+          new ParsedStatement(parsed.text(), new SqlStatement.NoOperation("PREPARE"), 0, false);
+    }
+    return new Portal(
+        session,
+        stalls,
+        new PreparedStatement(sql, remaining, NO_OIDS),
+        remaining,
+        List.of(),
+        FormatCodes.ALL_TEXT,
+        0);
   }
 
   private void handleParse(MessageBody body) throws IOException {
