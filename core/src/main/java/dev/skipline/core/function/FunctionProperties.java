@@ -6,6 +6,7 @@ import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.TypeRules;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Interval;
 import dev.skipline.core.type.TypeKind;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ public record FunctionProperties(
     Predicate<Call> canFail, Predicate<Call> distinguishesEqualValues) {
   private static final Predicate<Call> ALWAYS = Predicates.alwaysTrue();
   private static final Predicate<Call> NEVER = Predicates.alwaysFalse();
+  private static final Interval MAX_SAFE_STRIDE = new Interval(12 * 1000, 0, 0);
   private static final FunctionProperties UNDECLARED = new FunctionProperties(ALWAYS, ALWAYS);
   private static final Map<String, FunctionProperties> BY_FUNCTION = new HashMap<>();
 
@@ -52,7 +54,7 @@ public record FunctionProperties(
         "cast");
     // With a constant unit or zone, these fail only at the two ends of the range of timestamps.
     declareFunctions(
-        new FunctionProperties(FunctionProperties::hasSeveralVariables, ALWAYS),
+        new FunctionProperties(call -> hasSeveralVariables(call) || hasLongStride(call), ALWAYS),
         "date_trunc date_bin extract timezone");
   }
 
@@ -129,6 +131,12 @@ public record FunctionProperties(
   private static boolean hasSeveralVariables(Call call) {
     return call.arguments().stream().filter(argument -> !(argument instanceof Constant)).count()
         > 1;
+  }
+
+  /** The bin of an ordinary time can then start before the range of timestamps. */
+  private static boolean hasLongStride(Call call) {
+    return call.arguments().getFirst() instanceof Constant(Interval stride, _)
+        && stride.compareTo(MAX_SAFE_STRIDE) > 0;
   }
 
   private static boolean hasTimeResult(Call call) {

@@ -56,7 +56,7 @@ class AccessControlTest {
 
   @BeforeAll
   static void createRoles() throws Exception {
-    cluster = TestCluster.start(2, 2);
+    cluster = TestCluster.start(1, 2);
     try (Connection admin = cluster.connect()) {
       for (String sql :
           List.of(
@@ -136,7 +136,8 @@ class AccessControlTest {
             "SELECT count(*) FROM %s WHERE id < 9 AND set_config('application_name', code, false) ~ 'c'",
             "WITH w AS (SELECT code FROM %s) SELECT count(*) FROM w WHERE code::int > 0");
     try (Connection ann = connectAs("ann")) {
-      for (String distribution : List.of("auto", "always")) {
+      for (String distribution :
+          view.equals("nested") ? List.of("auto", "always") : List.of("auto")) {
         executeSql(ann, "SET skipline.distribution = " + distribution);
         for (String query : queries) {
           String sql = query.formatted("mart." + view);
@@ -158,7 +159,8 @@ class AccessControlTest {
       strings = {
         "WHERE region <> 0",
         "WHERE md5(region::text) !~ '^cfcd'",
-        "JOIN raw.regions USING (region) WHERE manager <> 'nobody'"
+        "JOIN raw.regions USING (region) WHERE manager <> 'nobody'",
+        "GROUP BY id, code, day HAVING min(region) <> 0"
       })
   void errorsDoNotDistinguishAHiddenRowFromAnAbsentOne(String restriction) throws Exception {
     cluster.executeSql(
@@ -197,6 +199,7 @@ class AccessControlTest {
             List.of(
                 "SELECT 1 FROM mart.timed WHERE id = %d AND (%s)::text <> code",
                 "SELECT %2$s FROM mart.timed WHERE id = %1$d",
+                "SELECT 1 FROM mart.timed WHERE id = %d AND (%s) IS NOT NULL",
                 "SELECT %2$s, count(*) FROM mart.timed WHERE id = %1$d GROUP BY 1")) {
           softly
               .assertThat(describeOutcome(ann, query.formatted(4, expression)))

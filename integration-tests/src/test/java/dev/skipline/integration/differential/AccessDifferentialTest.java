@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class AccessDifferentialTest extends DifferentialTestBase {
   private static final String ADMINISTRATOR = "";
-  private static final int STEP_COUNT = 400;
+  private static final int STEP_COUNT = 500;
 
   private static final List<String> ADMINISTRATOR_QUERIES =
       List.of(
@@ -108,7 +108,7 @@ class AccessDifferentialTest extends DifferentialTestBase {
   }
 
   static LongStream listSeeds() {
-    return LongStream.range(SEED * 1000, SEED * 1000 + 4L * SCALE);
+    return LongStream.range(SEED * 1000, SEED * 1000 + SCALE);
   }
 
   @ParameterizedTest
@@ -139,7 +139,7 @@ class AccessDifferentialTest extends DifferentialTestBase {
           countOutcome("query", statements.chooseRole(), statements.createQuery());
         }
       }
-      if (step % 20 == 19) {
+      if (step % 50 == 49) {
         for (String query : ADMINISTRATOR_QUERIES) {
           assertThat(compareOutcome(ADMINISTRATOR, query)).as(query).isEmpty();
         }

@@ -85,7 +85,7 @@ public final class SecurityBarriers {
   }
 
   private static void checkCalls(Expression expression) {
-    if (expression instanceof Call call && FunctionProperties.canFail(call)) {
+    if (expression instanceof Call call) {
       if (isCompilable(call)) {
         var _ = ExpressionEvaluator.compile(call);
       } else {
