@@ -199,7 +199,7 @@ final class PrivilegeFunctions {
     if (names.getFirst() instanceof String name && !name.equals(RelationName.DATABASE)) {
       throw SqlException.of(SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist", name);
     }
-    return names.getFirst() instanceof Long oid && oid != CatalogObjects.DATABASE_OID
+    return (names.getFirst() instanceof Long oid && oid != CatalogObjects.DATABASE_OID)
         ? null
         : hasPermission(
             rights,

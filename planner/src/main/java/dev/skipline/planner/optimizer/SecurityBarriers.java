@@ -35,7 +35,7 @@ public final class SecurityBarriers {
   /**
    * What is above an operator.
    *
-   * @param testedColumns those that predicates read
+   * @param testedColumns those that predicates and aggregates read
    * @param canFail whether a rewrite could move something that can fail into the operator
    */
   private record Readers(BitSet testedColumns, boolean canFail) {
@@ -127,8 +127,9 @@ public final class SecurityBarriers {
               case Plan.Selection selection -> above.addPredicates(selection.conjuncts());
               case Plan.Project project ->
                   above.addDefinitions(project.outputs(), project.expressions());
+              // An aggregate can move below a join, where a lack of memory would show hidden rows.
               case Plan.Aggregate aggregate ->
-                  above.addDefinitions(aggregate.getKeyOutputs(), aggregate.groups().keys());
+                  above.addPredicates(PlanExpressions.listInputs(aggregate.groups()));
               case Plan.Union union -> above.addDefinitions(union.outputs(), input.outputs());
               default -> above;
             }));

@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -190,7 +191,9 @@ final class PreparedStatement {
     return decodeParameters(
         new boolean[values.size()],
         index ->
-            values.get(index) instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : null,
+            Optional.ofNullable(values.get(index))
+                .map(text -> text.getBytes(StandardCharsets.UTF_8))
+                .orElse(null),
         session);
   }
 
