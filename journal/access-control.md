@@ -1,0 +1,53 @@
+# Roles, owners and grants
+
+## Problem
+
+`READ` let any analyst export every phone number, and the hourly pipeline needed `ADMIN` to replace a load. An earlier attempt (removed in
+a1ef3da) had no tests. It keyed grants by name, and had no grantors, grant options or `NOINHERIT`.
+
+## What is stored
+
+| Option | Verdict |
+|---|---|
+| Grants by relation and column name (a1ef3da) | Every editor's renames had to be followed, a restored table lost its grants, and a `REPEATABLE READ` snapshot needed two checks, because a name can pass to another table. |
+| Grants by relation and column ID (chosen) | Renames and restores need no code. A statement checks the latest grants against the IDs of its snapshot. Only a replaced view keeps its ID with other contents, so its old text fails with `40001`. |
+| A list of `aclitem`s, as in PostgreSQL | A check would read 2,000 items. Grants are grouped by grantee, so it makes one lookup for each inherited role. |
+| The creating administrator as owner, as in PostgreSQL | `DROP USER` and `REVOKE ADMIN` would change their released meaning, and old tables have no creator. |
+| One owner for all administrators, with no entry (chosen) | A catalog of protocol 4 needs no migration, and nothing new is stored before the upgrade is finalized. |
+
+## Where it is checked
+
+`Rights` answers every question, on brokers and in the catalog. Reads are checked while binding, which precedes every cache, rollup and index,
+and which each execution of a prepared statement repeats. Users who may read the same rows therefore share cache entries.
+A denied column is bound as NULL and also marked, so a path that missed the mark would still read nothing.
+A change carries its requirements to the catalog. `GRANT` itself is decided only there, since the grantor depends on the state at the commit.
+
+A pending definition runs in the context of the next statement. Its authorization used to stay in that context. That was harmless with `ADMIN`
+alone, but would have given a new table the wrong owner after `SET ROLE`.
+
+## Security barriers
+
+A view that hides rows is bound under `OFFSET 0` if its reader cannot select its sources. `SecurityBarriers` moves conjuncts that cannot fail
+below it, and removes it where nothing above can fail, or where only scans filter, since a scan evaluates the view's conjuncts first.
+Keeping every barrier would move all aggregation of restricted users out of the scans, and bypass rollups.
+
+Without barriers, 3 of the test's 10 views printed a hidden value in a cast error: a filtered join to a dimension, `HAVING` and `EXCEPT`.
+The other joins were safe only because their small input ran first.
+
+Wrong guesses, both found by comparing the outcome for a hidden row with that for an absent one:
+
+- "A function that cannot fail for some rows cannot fail." `AT TIME ZONE 'Nowhere'` and `date_bin('0 seconds', ...)` fail when a storage node
+  compiles them, which it does only if pruning leaves a chunk. The broker now compiles every call of such a query first.
+- "`date_bin` fails only at the ends of the range of timestamps." With a stride of 3,000,000 days it fails for every time before an origin
+  that the reader chooses.
+
+`EXPLAIN` of such a view is refused rather than redacted: the plan has the view's literals and the results of its subqueries, and
+every figure counts hidden rows.
+
+## Comparison with PostgreSQL
+
+`AccessDifferentialTest` draws grants, memberships, owners, DDL and queries for five logged-in roles, and compares each SQLSTATE, the rows, the ACLs and the
+inquiry functions. It found one difference: `OWNER TO` the current owner needs ownership of a table, but not of a schema.
+The test avoids column grants by other roles, which PostgreSQL keeps when their grantor loses the option on the table.
+
+pg_dump reads column grants with `PREPARE` and restores delegated ones with `SET SESSION AUTHORIZATION`. Without both statements, one column grant broke every dump.
