@@ -1,5 +1,6 @@
 package dev.skipline.broker.copy;
 
+import dev.skipline.core.schema.User;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.definition.TableDefinitions;
 import dev.skipline.broker.query.QueryProcessor;
@@ -31,8 +32,8 @@ public final class CopyFromResult implements StatementResult.CopyIn {
       QueryProcessor processor,
       Transaction transaction) {
     this.statement = statement;
-    transaction.checkWritable();
     table = processor.getTable(copy.table());
+    transaction.checkLoadable(table);
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
     InsertExecutor.authorizeLoad(
         table,

@@ -116,6 +116,7 @@ final class LateralJoin {
               column.stringType(),
               column.qualifiedOnly(),
               column.deniedRelation()));
+      context.fractionDigits.copyDigits(column.value(), columns.getLast().value());
       if (context.view != null) {
         context.view.recordCopy(column, columns.getLast());
       }
