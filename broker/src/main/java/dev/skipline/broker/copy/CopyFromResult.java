@@ -1,6 +1,5 @@
 package dev.skipline.broker.copy;
 
-import dev.skipline.core.schema.User;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.definition.TableDefinitions;
 import dev.skipline.broker.query.QueryProcessor;

@@ -1,8 +1,5 @@
 package dev.skipline.broker.definition;
 
-import dev.skipline.broker.pgcatalog.CatalogRelation;
-import dev.skipline.sql.RelationName;
-import dev.skipline.core.schema.User;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.query.QueryProcessor;

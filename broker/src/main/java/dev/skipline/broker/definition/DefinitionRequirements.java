@@ -126,12 +126,12 @@ final class DefinitionRequirements {
   }
 
   private void addCreation(RelationName name) {
-String schemaName = new RelationCreator(context).chooseSchema(name);
-context.getNamespace().checkSchema(schemaName);
-if (schemaName.equals(RelationName.TEMPORARY_SCHEMA)) {
-addPrivilege(Securable.DATABASE, ObjectPrivilege.TEMPORARY);
-} else {
-addPrivilege(Securable.ofSchema(schemaName), ObjectPrivilege.CREATE);
+    String schemaName = new RelationCreator(context).chooseSchema(name);
+    context.getNamespace().checkSchema(schemaName);
+    if (schemaName.equals(RelationName.TEMPORARY_SCHEMA)) {
+      addPrivilege(Securable.DATABASE, ObjectPrivilege.TEMPORARY);
+    } else {
+      addPrivilege(Securable.ofSchema(schemaName), ObjectPrivilege.CREATE);
     }
   }
 }
