@@ -29,6 +29,7 @@ alone, but would have given a new table the wrong owner after `SET ROLE`.
 
 A view that hides rows is bound under `OFFSET 0` if its reader cannot select its sources. `SecurityBarriers` moves conjuncts that cannot fail
 below it, and removes it where nothing above can fail, or where only scans filter, since a scan evaluates the view's conjuncts first.
+An aggregate that can fail keeps it above a join, since early aggregation could exhaust memory on hidden rows.
 Keeping every barrier would move all aggregation of restricted users out of the scans, and bypass rollups.
 
 Without barriers, 3 of the test's 10 views printed a hidden value in a cast error: a filtered join to a dimension, `HAVING` and `EXCEPT`.
@@ -47,7 +48,23 @@ every figure counts hidden rows.
 ## Comparison with PostgreSQL
 
 `AccessDifferentialTest` draws grants, memberships, owners, DDL and queries for five logged-in roles, and compares each SQLSTATE, the rows, the ACLs and the
-inquiry functions. It found one difference: `OWNER TO` the current owner needs ownership of a table, but not of a schema.
+inquiry functions. It found one bug: `OWNER TO` the current owner needs ownership of a table, but not of a schema.
+A statement with two faults can fail for another reason than in PostgreSQL, which resolves all names first.
 The test avoids column grants by other roles, which PostgreSQL keeps when their grantor loses the option on the table.
 
 pg_dump reads column grants with `PREPARE` and restores delegated ones with `SET SESSION AUTHORIZATION`. Without both statements, one column grant broke every dump.
+
+## Cost
+
+Broker CPU per cached query of one tower on 40 million rows, in three alternating rounds of 3 s with 2 pgbench clients. One broker and one storage node
+shared 4 cores of a busy machine, and the JIT was still warming up. The catalog had 2,000 users, each with a grant on the table. Each restricted user was in 50 roles.
+
+| User | Reads | µs per query |
+|---|---|---|
+| `READ`, in one role | Table | 513, 476, 361 |
+| `SELECT` through its last role | Table | 431, 473, 355 |
+| `SELECT` on two columns | Table | 594, 537, 390 |
+| `READ`, in one role | Filtering view | 591, 427, 418 |
+| `SELECT` on the view alone | Filtering view, with a barrier | 782, 426, 464 |
+
+A table grant costs less than the noise. In the last round, column grants added about 30 µs and a barrier about 45 µs. The previous build and the blend were not measured.
