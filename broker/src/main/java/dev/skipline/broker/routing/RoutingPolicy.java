@@ -14,6 +14,9 @@ public final class RoutingPolicy {
   /** After this long, its running requests are hedged regardless of the hedge budget. */
   static final long UNRESPONSIVE_SILENCE_NANOS = MILLISECONDS.toNanos(200);
 
+  /** Until then, hedges avoid silent nodes too: the broker's own link may be at fault. */
+  public static final long LASTING_SILENCE_NANOS = MILLISECONDS.toNanos(2000);
+
   static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -46,6 +49,34 @@ public final class RoutingPolicy {
   /** A request that waits for a busy disk is not hedged, which would fill a second cache. */
   public static final double MAX_HEDGED_DISK_UTILIZATION = 0.5;
 
+  /** Chunks are stolen only from a request of this size and age. */
+  public static final long MIN_DIVISIBLE_ROWS = 200_000;
+
+  public static final long MIN_STEAL_AGE_NANOS = MILLISECONDS.toNanos(30);
+  public static final long STEAL_CHECK_NANOS = MILLISECONDS.toNanos(5);
+
+  /** A steal must save this long, and a request's age over the divisor. Offers are as far apart. */
+  public static final long MIN_STEAL_GAIN_NANOS = MILLISECONDS.toNanos(15);
+
+  public static final long STEAL_GAIN_DIVISOR = 10;
+
+  /** The CPU time of a request apart from its rows, plan and result, on both nodes. */
+  public static final long REQUEST_NANOS = MILLISECONDS.toNanos(1);
+
+  /** A scan may add this many requests by stealing, and more for this share of its CPU time. */
+  public static final int MIN_STEAL_REQUESTS = 2;
+
+  public static final double STEAL_CPU_RATIO = 0.03;
+
+  /** A node is expected to take this multiple of a scan's CPU time, until a request has ended. */
+  public static final double UNMEASURED_THIEF_FACTOR = 2;
+
+  /** While data does not fit in memory, stolen chunks miss the page cache and evict others. */
+  public static final double COLD_THIEF_FACTOR = 4;
+
+  /** A node whose disk is this busy has more data than memory. */
+  static final double COLD_DISK_UTILIZATION = 0.05;
+
   /** A generous cost of scanning one row; a request within it is not slow. */
   public static final long EXPECTED_NANOS_PER_ROW = 30;
 
@@ -55,10 +86,22 @@ public final class RoutingPolicy {
   /** A shorter latency counts as this, since their logarithms are averaged. */
   static final long MIN_LATENCY_NANOS = 100_000;
 
-  /** The weight of one reply in the typical latency of the cluster, and in that of a node. */
+  /** The weight of one reply in the typical latency of the cluster. */
   static final double CLUSTER_LATENCY_SMOOTHING = 0.002;
 
-  static final double NODE_LATENCY_SMOOTHING = 0.05;
+  /** A reply's delay is the time that it waited, per request and per this much CPU time. */
+  static final double DELAY_UNIT_NANOS = 5e6;
+
+  /** A node is slow once its mean delay exceeds twice the median node's by this much. */
+  static final double NORMAL_DELAY_NANOS = 4e6;
+
+  /** Limits the effect of one pause. */
+  static final double MAX_DELAY_NANOS = 250e6;
+
+  static final double MAX_DELAY_PENALTY = 100;
+
+  /** From this penalty on, a node is probed, steals nothing and gets no exchange tasks. */
+  static final double SLOW_NODE_PENALTY = 4;
 
   /** Reports fade at this time constant, so that a node that gets no requests is tried again. */
   static final double REPORT_DECAY_NANOS = 4e9;
@@ -66,7 +109,7 @@ public final class RoutingPolicy {
   /** Added to a node's CPU use, so that nearly idle nodes cost about the same. */
   static final double IDLE_UTILIZATION = 0.02;
 
-  static final long BALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  static final long BALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   static final double SUSTAINED_LOAD_NANOS = 10e9;
 
   /** Exceeds every preference of {@link ReplicaChooser}, but not the penalty of a slow node. */

@@ -13,16 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param maxBytes the greatest size of one candidate
  * @param isRejected tells the templates whose projection has proved too large or useless
  * @param byteNanos the saving that a byte must bring, since other projections could use it
+ * @param repaidShare the share of its build that a candidate must have been able to save
  */
 record Appraiser(
     RowCounts rowCounts,
     double thresholdNanos,
     double maxBytes,
     Predicate<Template> isRejected,
-    double byteNanos) {
+    double byteNanos,
+    double repaidShare) {
   Appraiser(
       RowCounts rowCounts, double thresholdNanos, double maxBytes, Predicate<Template> isRejected) {
-    this(rowCounts, thresholdNanos, maxBytes, isRejected, 0);
+    this(rowCounts, thresholdNanos, maxBytes, isRejected, 0, LearningCosts.MIN_REPAID_SHARE);
   }
 
   /** What a projection costs and what its queries have cost, per base row. */
@@ -30,12 +32,21 @@ record Appraiser(
 
   Appraiser withPrices(double newByteNanos, double entryNanos) {
     return new Appraiser(
-        rowCounts, Math.max(thresholdNanos, entryNanos), maxBytes, isRejected, newByteNanos);
+        rowCounts,
+        Math.max(thresholdNanos, entryNanos),
+        maxBytes,
+        isRejected,
+        newByteNanos,
+        repaidShare);
+  }
+
+  Appraiser withRepaidShare(double share) {
+    return new Appraiser(rowCounts, thresholdNanos, maxBytes, isRejected, byteNanos, share);
   }
 
   /** Returns the saving that justifies a projection. */
   double computePrice(double buildNanos, double byteCount) {
-    return LearningCosts.MIN_REPAID_SHARE * buildNanos + byteNanos * byteCount;
+    return repaidShare * buildNanos + byteNanos * byteCount;
   }
 
   double computeSurplus(Candidate candidate) {

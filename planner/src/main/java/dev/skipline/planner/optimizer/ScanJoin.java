@@ -1,13 +1,10 @@
 package dev.skipline.planner.optimizer;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Iterables;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.join.JoinPolicy;
-import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -49,17 +46,10 @@ final class ScanJoin {
   }
 
   /** Whether scans can look up the rows of {@code build} by {@code key}. */
-  static boolean supportsKey(Plan.Rows build, Expression key) {
-    Vector keys = build.getColumn(key);
-    return JoinKeys.of(keys).areUnique()
-        && ((build.rows().rowCount() <= JoinPolicy.MAX_TABLE_ROWS
-                && build.rows().estimateBytes() <= JoinPolicy.MAX_TABLE_BYTES)
-            || (key.type().getRepresentation() == Representation.LONG
-                && build.outputs().stream()
-                    .allMatch(column ->
-                        column.equals(key)
-                            || JoinKeys.hasCodeArray(
-                                keys, build.getColumn(column), column.type()))));
+  private static boolean supportsKey(Plan.Rows build, Expression key) {
+    return build.rows().rowCount() <= JoinPolicy.MAX_TABLE_ROWS
+        && build.rows().estimateBytes() <= JoinPolicy.MAX_TABLE_BYTES
+        && JoinKeys.of(build.getColumn(key)).areUnique();
   }
 
   /** Whether {@code plan} only filters and extends the rows of one stored table. */
@@ -104,14 +94,12 @@ final class ScanJoin {
             build.outputs(),
             PlanExpressions.collectColumnIds(conditions, required));
     List<Expression> expressions =
-        PlanExpressions.mapExpressions(
-            columns, column -> createLookup(join, keyIndex, column, factory));
+        PlanExpressions.mapExpressions(columns, column -> createLookup(join, keyIndex, column));
     Plan joined = Plan.Project.appendColumns(join.left(), expressions, columns);
     return conditions.isEmpty() ? joined : new Plan.Selection(joined, conditions);
   }
 
-  private static Expression createLookup(
-      Plan.HashJoin join, int keyIndex, Expression column, ExpressionFactory factory) {
+  private static Expression createLookup(Plan.HashJoin join, int keyIndex, Expression column) {
     Plan.Rows build = (Plan.Rows) join.right();
     Expression probeKey = join.leftKeys().get(keyIndex);
     Expression key = join.rightKeys().get(keyIndex);
@@ -120,15 +108,6 @@ final class ScanJoin {
     // The probe key keeps a time bucket visible to the scan.
     if (isKey && join.kind() == JoinKind.INNER && column.type().equals(probeKey.type())) {
       return probeKey;
-    }
-    if (column.equals(key) && keys.size() > JoinPolicy.MAX_TABLE_ROWS) {
-      return new Expression.Call(
-          "case",
-          List.of(
-              requireNonNull(JoinKeys.createFilter(probeKey, keys, key.type(), factory)),
-              factory.createCast(probeKey, key.type()),
-              new Expression.Constant(null, key.type())),
-          key.type());
     }
     return JoinKeys.createLookup(probeKey, keys, build.getColumn(column), column.type());
   }
