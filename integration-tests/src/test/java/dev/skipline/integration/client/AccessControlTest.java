@@ -27,6 +27,7 @@ import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Base64;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -223,6 +224,82 @@ class AccessControlTest {
       }
     }
     softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "label::int AS number FROM raw.calls c JOIN raw.regions USING (region) WHERE c.seconds > 0",
+        "code::int AS number FROM raw.calls GROUP BY code HAVING count(*) < 9000",
+        "number FROM (SELECT code::int FROM mart.subtracted UNION ALL SELECT 1) u (number)",
+        "code::int AS number FROM (SELECT code FROM raw.calls EXCEPT SELECT 'classified') e GROUP BY 1"
+      })
+  void filterOfAReaderDoesNotComputeAColumnForHiddenRows(String definition) throws Exception {
+    cluster.executeSql("CREATE OR REPLACE VIEW mart.parsed AS SELECT " + definition);
+    try (Connection ann = connectAs("ann")) {
+      for (String restriction :
+          List.of(
+              "WHERE number = 1",
+              "WHERE number = 1 AND 10 / number > 0",
+              "JOIN (VALUES (1)) k (number) USING (number)")) {
+        assertThat(queryRows(ann, "SELECT DISTINCT number FROM mart.parsed " + restriction))
+            .containsExactly("1");
+      }
+    }
+  }
+
+  @Test
+  void readerCannotChooseAnOperandThatFailsForAHiddenRow() throws Exception {
+    String choice = "(CASE WHEN code = 'classified' THEN %s END)";
+    String firstTime = "timestamp '4714-11-24 BC'";
+    String nestedArray = choice.formatted("'\"'");
+    for (int depth = 0; depth < 27; depth++) {
+      nestedArray = "ARRAY[" + nestedArray + "]::text";
+    }
+    String nestedBins = "start";
+    for (int depth = 1; depth < 10; depth++) {
+      nestedBins =
+          "date_bin('365000 days', %s, timestamp '2027-01-01' - interval '%d days')"
+              .formatted(nestedBins, -depth);
+    }
+    cluster.executeSql(
+        "CREATE VIEW mart.started AS SELECT id, code, day::timestamp AS start FROM raw.calls WHERE id < 9"
+            + " EXCEPT SELECT id, code, day::timestamp FROM raw.calls WHERE region = 0 AND id < 9");
+    List<String> queries = new ArrayList<>();
+    for (String expression :
+        List.of(
+            "date_trunc('millennium', " + choice.formatted(firstTime) + ")",
+            choice.formatted(firstTime) + " AT TIME ZONE 'Asia/Tokyo'",
+            choice.formatted("date_trunc('millennium', " + firstTime + ")"),
+            nestedBins,
+            choice.formatted("inet '::1'") + " & inet '1.1.1.1'",
+            nestedArray)) {
+      queries.add("SELECT 1 FROM mart.started WHERE id = 4 AND (" + expression + ")::text = code");
+    }
+    queries.add(
+        "SELECT 1 FROM mart.started, (VALUES (%s), (NULL)) k (t) WHERE id = 4 AND date_trunc('millennium', %s) < start"
+            .formatted(firstTime, choice.formatted("t")));
+    queries.add(
+        "SELECT date_trunc('millennium', t), count(*) FROM (SELECT %s AS t FROM mart.started WHERE id = 4) s GROUP BY 1"
+            .formatted(choice.formatted(firstTime)));
+    try (Connection ann = connectAs("ann")) {
+      assertThat(queries).allSatisfy(sql -> assertThat(describeOutcome(ann, sql)).isEqualTo("[]"));
+    }
+  }
+
+  @Test
+  void errorDoesNotShowTheSubqueryResultOfAViewWithoutRows() throws Exception {
+    cluster.executeSql(
+        "CREATE VIEW mart.empty AS SELECT id, (SELECT max(label) FROM raw.regions) AS code FROM raw.calls WHERE id % 2 = 2");
+    try (Connection ann = connectAs("ann")) {
+      assertThat(
+              List.of(
+                  "SELECT 1 FROM mart.empty WHERE to_timestamp(id) AT TIME ZONE code IS NULL",
+                  "SELECT to_timestamp(id) AT TIME ZONE code FROM mart.empty",
+                  "SELECT to_timestamp(id) AT TIME ZONE zone FROM (SELECT id, upper(code) AS zone FROM mart.empty) e",
+                  "SELECT date_trunc(code, to_timestamp(id)), count(*) FROM mart.empty GROUP BY 1"))
+          .allSatisfy(sql -> assertThat(describeOutcome(ann, sql)).isEqualTo("[]"));
+    }
   }
 
   private static String describeOutcome(Connection connection, String sql) {
