@@ -76,7 +76,7 @@ final class UserDefinitions {
               new AccessChange.AlterRole(userName, options.canLogin(), options.inherits())));
     }
     if (options.connectionLimit() != null) {
-      Map<Limit, Integer> limits =
+      Map<Limit, Long> limits =
           Map.of(Limit.CONNECTION_LIMIT, WorkloadDefinitions.parseLimit(options.connectionLimit()));
       changes.add(new SchemaChange.AlterProfile(Owner.USER, userName, limits, Map.of(), List.of()));
     }

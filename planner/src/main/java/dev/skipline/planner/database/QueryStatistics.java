@@ -64,6 +64,7 @@ public final class QueryStatistics {
   private final long startNanos = System.nanoTime();
   private final LongSupplier brokerCpuNanos;
   private volatile boolean isRestricted;
+  private final ElapsedTime elapsedTime = new ElapsedTime();
   private final List<StageProfile> stages = new ArrayList<>();
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private final BitSet contactedNodes = new BitSet();
@@ -100,6 +101,10 @@ public final class QueryStatistics {
   /** Returns the figures that the statement's role may see. */
   public QueryStatistics redactFigures() {
     return isRestricted ? new QueryStatistics(() -> 0, queryId) : this;
+  }
+
+  public ElapsedTime getElapsedTime() {
+    return elapsedTime;
   }
 
   /** Returns the profile of a stage that starts now. */
@@ -179,6 +184,7 @@ public final class QueryStatistics {
       }
     }
     figures.put("storage_queue_ms", toMillis(sumStorageQueueNanos()));
+    figures.putAll(elapsedTime.listFigures());
     figures.put("stages", listStageFigures());
     return figures;
   }
