@@ -45,6 +45,24 @@ Wrong guesses, both found by comparing the outcome for a hidden row with that fo
 `EXPLAIN` of such a view is refused rather than redacted: the plan has the view's literals and the results of its subqueries, and
 every figure counts hidden rows.
 
+## Leaks that an independent test found
+
+A model that had not written the code read it and queried a local cluster as a restricted user. Each leak was an error that a hidden row caused.
+
+| Query | What it showed | Fix |
+|---|---|---|
+| `WHERE number = 1` on a view with `code::int AS number` above a join, `HAVING` or `EXCEPT` | The hidden value. The comparison cannot fail, but took the view's cast below the join. | A predicate on a column whose definition can fail stays above the barrier. |
+| `date_trunc('millennium', CASE WHEN code = 'x' THEN '4714-11-24 BC' END)`, and the same with `AT TIME ZONE` | Any one bit of a hidden row. "Fails only at the ends of the range" is no protection if the reader chooses the operand. | A time function crosses a barrier only within three calls of a column that the reader did not compute or join in. |
+| `CASE WHEN code = 'x' THEN inet '::1' END & inet '1.1.1.1'` | The same | `&` and `\|` of addresses are declared as able to fail. |
+| `ARRAY[...]::text`, nested 30 times, which doubles each quote | The same, through the size limit of a result | Calls that build arrays or copy long constants stay above the barrier. |
+| `t AT TIME ZONE code`, where `code` is a subquery of a view that returns no row | The subquery's result, which had become a constant argument | The barrier stays if something that can fail reads a constant column. |
+
+Declaring all time functions as failing would have been simpler, but would keep `GROUP BY date_trunc(...)` on every view with a join out of the scans and rollups.
+
+Still open (G1): pruning reads the synopses of hidden rows, so `max_rows_read` tells a hidden value from an absent one, as the duration does.
+Closing that needs synopses for each view, or no pruning by a reader's predicates. Learning builds a restricted reader's expressions on all rows.
+Its errors reach only administrators, but the bytes count in `system.nodes`. Excluding those queries would end learning for most analysts.
+
 ## Comparison with PostgreSQL
 
 `AccessDifferentialTest` draws grants, memberships, owners, DDL and queries for five logged-in roles, and compares each SQLSTATE, the rows, the ACLs and the

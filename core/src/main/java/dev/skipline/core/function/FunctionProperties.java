@@ -36,9 +36,12 @@ public record FunctionProperties(
         new FunctionProperties(NEVER, NEVER),
         "and or case coalesce = <> < <= > >= in any not is_null is_true is_false is_distinct"
             + " nullif greatest least"
-            + " array subscript array_position sign floor ceil & | # length lower upper left right"
+            + " array subscript array_position sign floor ceil # length lower upper left right"
             + " starts_with strpos floor_element in_set lookup"
             + " <<= >>= && host masklen family network broadcast netmask hostmask");
+    // Two addresses may differ in their family.
+    declareFunctions(
+        new FunctionProperties(call -> call.type().kind() == TypeKind.INET, NEVER), "& |");
     declareFunctions(
         new FunctionProperties(FunctionProperties::canOverflow, FunctionProperties::hasTimeResult),
         "+ - * abs round trunc");

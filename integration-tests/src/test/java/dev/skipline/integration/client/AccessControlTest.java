@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.skipline.integration.CommandResult;
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -26,8 +27,8 @@ import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.util.Base64;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -299,6 +300,19 @@ class AccessControlTest {
                   "SELECT to_timestamp(id) AT TIME ZONE zone FROM (SELECT id, upper(code) AS zone FROM mart.empty) e",
                   "SELECT date_trunc(code, to_timestamp(id)), count(*) FROM mart.empty GROUP BY 1"))
           .allSatisfy(sql -> assertThat(describeOutcome(ann, sql)).isEqualTo("[]"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("G1")
+  void rowLimitDoesNotDistinguishAHiddenValueFromAnAbsentOne() throws Exception {
+    cluster.executeSql("CREATE WORKLOAD GROUP limited WITH (max_rows_read = 1)");
+    cluster.executeSql("CREATE USER lim PASSWORD 'secret' IN ROLE analysts");
+    cluster.executeSql("ALTER USER lim WORKLOAD GROUP limited");
+    try (Connection limited = connectAs("lim")) {
+      String query = "SELECT id FROM mart.computed WHERE code = ";
+      assertThat(describeOutcome(limited, query + "'classified'"))
+          .isEqualTo(describeOutcome(limited, query + "'unknown'"));
     }
   }
 

@@ -10,7 +10,6 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
-import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.type.DataType;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.Plan;
@@ -36,20 +35,53 @@ public final class SecurityBarriers {
    * What is above an operator.
    *
    * @param testedColumns those that predicates and aggregates read
+   * @param exposedColumns those that any expression that can fail reads
    * @param canFail whether a rewrite could move something that can fail into the operator
+   * @param callsTimeFunction whether it could move a call that fails for an extreme time
    */
-  private record Readers(BitSet testedColumns, boolean canFail) {
-    static final Readers NONE = new Readers(new BitSet(), false);
+  private record Readers(
+      BitSet testedColumns, BitSet exposedColumns, boolean canFail, boolean callsTimeFunction) {
+    static final Readers NONE = new Readers(new BitSet(), new BitSet(), false, false);
 
     Readers addPredicates(List<? extends Expression> predicates) {
       return new Readers(
           collectColumnIds(predicates, testedColumns),
-          canFail || predicates.stream().anyMatch(FunctionProperties::canFail));
+          exposedColumns,
+          canFail || predicates.stream().anyMatch(LeakAnalysis::canLeak),
+          callsTimeFunction || predicates.stream().anyMatch(LeakAnalysis::callsTimeFunction));
     }
 
-    /** Follows the tested {@code outputs} to the {@code definitions} that compute them. */
-    Readers addDefinitions(List<ColumnReference> outputs, List<? extends Expression> definitions) {
-      return addPredicates(ScanFolding.retainRequired(definitions, outputs, testedColumns));
+    Readers addFailure(boolean fails) {
+      return new Readers(testedColumns, exposedColumns, canFail || fails, callsTimeFunction);
+    }
+
+    Readers exposeColumns(List<? extends Expression> expressions) {
+      return new Readers(
+          testedColumns, collectColumnIds(expressions, exposedColumns), canFail, callsTimeFunction);
+    }
+
+    /** Whether the reader may have chosen the values of {@code operand} to make a call fail. */
+    boolean canBeExtreme(Expression operand) {
+      return (callsTimeFunction && operand.type().kind().isDateTime())
+          || LeakAnalysis.isLargeConstant(operand);
+    }
+
+    /**
+     * Follows the outputs of {@code plan} to the expressions that compute them from {@code input}.
+     */
+    Readers addDefinitions(Plan plan, Plan input) {
+      List<? extends Expression> definitions = LeakAnalysis.listDefinitions(plan, input);
+      if (definitions.isEmpty()) {
+        return this;
+      }
+      List<ColumnReference> outputs = plan.outputs().subList(0, definitions.size());
+      List<? extends Expression> tested =
+          ScanFolding.retainRequired(definitions, outputs, testedColumns);
+      return addFailure(
+              tested.stream()
+                  .anyMatch(each -> !(each instanceof ColumnReference) && canBeExtreme(each)))
+          .addPredicates(tested)
+          .exposeColumns(ScanFolding.retainRequired(definitions, outputs, exposedColumns));
     }
   }
 
@@ -101,7 +133,10 @@ public final class SecurityBarriers {
         : !(expression instanceof Expression.Parameter);
   }
 
-  private static Plan resolveOperator(Plan plan, Readers above) {
+  private static Plan resolveOperator(Plan plan, Readers outer) {
+    Readers above =
+        outer.exposeColumns(
+            PlanExpressions.listExpressions(plan).stream().filter(LeakAnalysis::canLeak).toList());
     if (isBarrier(plan)) {
       return resolveBarrier((Plan.Limit) plan, List.of(), above);
     }
@@ -114,29 +149,33 @@ public final class SecurityBarriers {
       BiFunction<Plan, Plan, Plan> resolveInput =
           (input, other) ->
               resolveOperator(
-                  input, new Readers(readers.testedColumns, readers.canFail || canFail(other)));
+                  input,
+                  readers.addFailure(
+                      canFail(other)
+                          || other.outputs().stream()
+                              .filter(column -> readers.testedColumns.get(column.column()))
+                              .anyMatch(readers::canBeExtreme)));
       return join.withInputs(
           List.of(
               resolveInput.apply(join.left(), join.right()),
               resolveInput.apply(join.right(), join.left())));
     }
-    return plan.mapInputs(input ->
-        resolveOperator(
-            input,
-            switch (plan) {
-              case Plan.Selection selection -> above.addPredicates(selection.conjuncts());
-              case Plan.Project project ->
-                  above.addDefinitions(project.outputs(), project.expressions());
-              // An aggregate can move below a join, where a lack of memory would show hidden rows.
-              case Plan.Aggregate aggregate ->
-                  above.addPredicates(PlanExpressions.listInputs(aggregate.groups()));
-              case Plan.Union union -> above.addDefinitions(union.outputs(), input.outputs());
-              default -> above;
-            }));
+    return plan.mapInputs(input -> {
+      Readers readers = above.addDefinitions(plan, input);
+      return resolveOperator(
+          input,
+          switch (plan) {
+            case Plan.Selection selection -> readers.addPredicates(selection.conjuncts());
+            // An aggregate can move below a join, where a lack of memory would show hidden rows.
+            case Plan.Aggregate aggregate ->
+                readers.addPredicates(PlanExpressions.listInputs(aggregate.groups()));
+            default -> readers;
+          });
+    });
   }
 
   private static boolean canFail(Plan plan) {
-    return PlanExpressions.listExpressions(plan).stream().anyMatch(FunctionProperties::canFail)
+    return PlanExpressions.listExpressions(plan).stream().anyMatch(LeakAnalysis::canLeak)
         || plan.getInputs().stream().anyMatch(SecurityBarriers::canFail);
   }
 
@@ -148,14 +187,23 @@ public final class SecurityBarriers {
 
   private static Plan resolveBarrier(
       Plan.Limit barrier, List<Expression> conjuncts, Readers above) {
-    if (!above.addPredicates(conjuncts).canFail || filtersOnlyInScans(barrier.input())) {
+    // A predicate that moves into the view takes the definitions of its columns along.
+    BitSet fallibleColumns = LeakAnalysis.collectFallibleColumns(barrier.input());
+    Readers readers = above.addPredicates(conjuncts);
+    boolean canFail = readers.canFail || readers.testedColumns.intersects(fallibleColumns);
+    // A call with a constant argument can fail, and name it, without any row.
+    boolean exposesConstant =
+        readers.exposedColumns.intersects(LeakAnalysis.collectConstantColumns(barrier.input()));
+    if (!exposesConstant && (!canFail || filtersOnlyInScans(barrier.input()))) {
       // The barriers of views within this one now face the reader's predicates.
       return resolveOperator(PredicatePushdown.pushPredicates(barrier.input(), conjuncts), above);
     }
     List<Expression> below = new ArrayList<>();
     List<Expression> remaining = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
-      if (!FunctionProperties.canFail(conjunct)) {
+      if (collectColumnIds(List.of(conjunct)).intersects(fallibleColumns)) {
+        remaining.add(conjunct);
+      } else if (!LeakAnalysis.canLeak(conjunct)) {
         below.add(conjunct);
       } else {
         remaining.add(conjunct);
