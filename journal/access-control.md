@@ -59,7 +59,7 @@ A model that had not written the code read it and queried a local cluster as a r
 
 Declaring all time functions as failing would have been simpler, but would keep `GROUP BY date_trunc(...)` on every view with a join out of the scans and rollups.
 
-Still open (G1): pruning reads the synopses of hidden rows, so `max_rows_read` tells a hidden value from an absent one, as the duration does.
+Still open (N301): pruning reads the synopses of hidden rows, so `max_rows_read` tells a hidden value from an absent one, as the duration does.
 Closing that needs synopses for each view, or no pruning by a reader's predicates. Learning builds a restricted reader's expressions on all rows.
 Its errors reach only administrators, but the bytes count in `system.nodes`. Excluding those queries would end learning for most analysts.
 

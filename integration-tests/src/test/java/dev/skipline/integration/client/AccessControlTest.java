@@ -304,7 +304,7 @@ class AccessControlTest {
   }
 
   @Test
-  @ExpectedFailure("G1")
+  @ExpectedFailure("N301")
   void rowLimitDoesNotDistinguishAHiddenValueFromAnAbsentOne() throws Exception {
     cluster.executeSql("CREATE WORKLOAD GROUP limited WITH (max_rows_read = 1)");
     cluster.executeSql("CREATE USER lim PASSWORD 'secret' IN ROLE analysts");
