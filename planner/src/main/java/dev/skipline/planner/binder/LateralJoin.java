@@ -114,7 +114,8 @@ final class LateralJoin {
               column.name(),
               values.next(),
               column.stringType(),
-              column.qualifiedOnly()));
+              column.qualifiedOnly(),
+              column.deniedRelation()));
       context.fractionDigits.copyDigits(column.value(), columns.getLast().value());
       if (context.view != null) {
         context.view.recordCopy(column, columns.getLast());
