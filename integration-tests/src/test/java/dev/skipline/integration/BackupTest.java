@@ -224,7 +224,9 @@ class BackupTest {
         """
         CREATE USER analyst PASSWORD 'secret';
         CREATE TABLE reports.empty (id integer);
-        CREATE VIEW reports.towers AS SELECT DISTINCT tower FROM calls
+        CREATE VIEW reports.towers AS SELECT DISTINCT tower FROM calls;
+        CREATE ROLE analysts; GRANT analysts TO analyst; GRANT USAGE ON SCHEMA reports TO analysts;
+        GRANT SELECT ON reports.towers, stored TO analysts; GRANT SELECT (tower) ON calls TO PUBLIC; CREATE ROLE owner1; ALTER TABLE stored OWNER TO owner1
         """);
     Map<String, List<String>> expected = collectEverything(cluster);
     String location = TestS3Server.BUCKET_URL + "/site";
@@ -263,6 +265,29 @@ class BackupTest {
         assertThat(readStoredFiles(target)).containsAllEntriesOf(copiedTimes);
         assertThat(collectEverything(target)).isEqualTo(expected);
         assertRestoredClusterWorks(target);
+        s3.runSkipline(
+                addTarget(
+                    target, "backup", "restore", location, "--table=stored", "--as=reports.copy"))
+            .assertSuccess();
+        assertThat(
+                target.queryRows(
+                    "SELECT tablename, tableowner FROM pg_tables WHERE tablename IN ('stored', 'copy') ORDER BY 1"))
+            .containsExactly("copy|pg_database_owner", "stored|owner1");
+        try (Connection analyst =
+            target.connect("broker-1", Map.of("user", "analyst", "password", "secret"))) {
+          assertThat(TestCluster.queryRows(analyst, "SELECT count(*) FROM reports.towers"))
+              .containsExactly("20");
+          assertThat(TestCluster.queryRows(analyst, "SELECT count(note) FROM stored"))
+              .containsExactly("12000");
+          assertThat(TestCluster.queryRows(analyst, "SELECT max(tower) FROM calls"))
+              .containsExactly("19");
+          for (String denied :
+              List.of(
+                  "SELECT note FROM calls", "TABLE reports.copy", "TABLE reports.copy_hourly")) {
+            assertThatThrownBy(() -> TestCluster.queryRows(analyst, denied))
+                .hasMessageContaining("permission denied");
+          }
+        }
         assertThat(collectAnswers(target, "calls").values()).allMatch(expected::containsValue);
         assertNoCredentials(s3, target);
       }
