@@ -371,7 +371,10 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     CatalogState current = state;
     NodeReport report = dueReport.get();
     LeaderUpdate update =
-        connection.readConfirmed(createReadRequest(report), deadlineNanos).update();
+        connection.readChanges(createReadRequest(report), current.featureLevel(), deadlineNanos);
+    if (update == null) {
+      return;
+    }
     // Until a read succeeds, the report tells the followers which broker is calling.
     dueReport.compareAndSet(report, null);
     List<CatalogEntry> entries = update.entries();
@@ -429,7 +432,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     if (broker != null) {
       NodeMetrics metrics =
           sampler.sampleMetrics(broker.dataDirectory().toFile().getUsableSpace(), 0);
-      dueReport.set(new NodeReport("broker", null, broker.address(), broker.zone(), "up", metrics));
+      NodeReport report =
+          new NodeReport("broker", null, broker.address(), broker.zone(), "up", metrics);
+      dueReport.set(report);
+      // The next read calls the members of the last quorum.
+      connection.callFollowers(createReadRequest(report), RENEWAL_INTERVAL);
     }
     try {
       awaitFreshRead();

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataOutputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -67,7 +69,7 @@ class WorkloadGroupTest {
       assertThat(queryRows(ann, show)).containsExactly("2min|off|7s");
     }
     assertThat(cluster.queryRows("SELECT * FROM system.workload_groups WHERE name = 'reports'"))
-        .containsExactly("reports|300|50|-1|0|skipline.cache=off, statement_timeout=5min");
+        .containsExactly("reports|300|50|-1|0|skipline.cache=off, statement_timeout=5min|-1|-1");
     assertThat(
             cluster.queryRows(
                 "SELECT query FROM system.queries WHERE query LIKE 'CREATE USER ann%'"))
@@ -80,6 +82,69 @@ class WorkloadGroupTest {
     try (Connection ann = connect("broker-2", "ann")) {
       assertThat(queryRows(ann, show)).containsExactly("0|on|7s");
     }
+  }
+
+  @Test
+  void rowLimitsApplyToEachStatementOfAMember() throws Exception {
+    cluster.executeSql("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 5000) AS s(n)");
+    cluster.executeSql(
+        "CREATE WORKLOAD GROUP limited WITH (max_rows_read = 5000, max_rows_returned = 10)");
+    cluster.executeSql("CREATE USER rex PASSWORD 'secret' WORKLOAD GROUP limited");
+    cluster.executeSql("GRANT READ TO rex");
+    String twoScans =
+        "SELECT sum(n % 2) FROM numbers UNION ALL SELECT sum(n % 5) FROM numbers ORDER BY 1";
+    try (Connection rex = connect("broker-1", "rex")) {
+      assertThat(queryRows(rex, "SELECT sum(n % 3) FROM numbers")).containsExactly("5001");
+      executeSql(rex, "SET skipline.cache = off");
+      assertFails("53400", () -> queryRows(rex, twoScans));
+
+      assertThat(queryRows(rex, "SELECT n FROM numbers WHERE n <= 10")).hasSize(10);
+      String elevenRows = "SELECT n FROM numbers WHERE n <= 11";
+      assertFails("53400", () -> queryRows(rex, elevenRows));
+      for (String format : List.of("csv", "parquet")) {
+        String copy = "COPY (%s) TO STDOUT WITH (FORMAT %s)".formatted(elevenRows, format);
+        assertFails(
+            "53400",
+            () ->
+                rex.unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut(copy, OutputStream.nullOutputStream()));
+      }
+      assertFails(
+          "53400",
+          () ->
+              executeSql(
+                  rex, "BEGIN; DECLARE c CURSOR FOR " + elevenRows + "; FETCH 6 c; FETCH 6 c"));
+      executeSql(rex, "ROLLBACK");
+      assertThat(queryRows(rex, "EXPLAIN ANALYZE " + elevenRows)).hasSizeGreaterThan(10);
+      assertThat(queryRows(rex, "SELECT typname FROM pg_type")).hasSizeGreaterThan(10);
+
+      cluster.executeSql(
+          "ALTER WORKLOAD GROUP limited WITH (max_rows_read = 9000000000, max_rows_returned = -1)");
+      assertThat(queryRows(rex, twoScans)).containsExactly("2500", "10000");
+      assertThat(queryRows(rex, elevenRows)).hasSize(11);
+    }
+    assertFails(
+        "22023",
+        () -> cluster.executeSql("ALTER WORKLOAD GROUP limited WITH (max_rows_read = -2)"));
+  }
+
+  @Test
+  void elapsedTimesAddUpToTheDuration() throws Exception {
+    cluster.executeSql("CREATE TABLE timed AS SELECT n FROM generate_series(1, 5000) AS s(n)");
+    cluster.queryRows("SELECT sum(n % 7), pg_sleep(0.2) FROM timed");
+    assertThat(
+            cluster.queryRows(
+                """
+                SELECT abs(elapsed_client_ms + elapsed_admission_ms + elapsed_catalog_ms
+                    + elapsed_shared_result_ms + elapsed_node_queue_ms + elapsed_node_disk_ms
+                    + elapsed_node_run_ms + elapsed_network_ms + elapsed_broker_ms
+                    - duration_ms) < duration_ms / 2,
+                  elapsed_catalog_ms > 0, elapsed_node_run_ms > 0, elapsed_network_ms > 0,
+                  elapsed_broker_ms >= 200
+                FROM system.queries WHERE query LIKE 'SELECT sum(n % 7)%'
+                """))
+        .containsExactly("t|t|t|t|t");
   }
 
   @Test

@@ -4,9 +4,11 @@ import com.google.common.base.Predicates;
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.operator.LookupTableBuilder;
 import dev.skipline.engine.operator.OperatorContext;
 import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.engine.plan.Plan;
@@ -22,6 +24,7 @@ import dev.skipline.planner.database.TableQuery;
 import dev.skipline.planner.fragment.ExchangePolicy;
 import dev.skipline.planner.fragment.FragmentedPlan;
 import dev.skipline.planner.fragment.Fragmenter;
+import dev.skipline.planner.optimizer.OptimizerPolicy;
 import dev.skipline.planner.optimizer.RowEstimates;
 import dev.skipline.planner.optimizer.StagedPlan;
 import dev.skipline.planner.plan.PlanContext;
@@ -42,6 +45,9 @@ final class StageScheduler {
 
   /** A stage may take this fraction of the statement's memory. */
   private static final int STAGE_MEMORY_DIVISOR = 4;
+
+  /** The same while a lookup table is built, which then frees most of it. */
+  private static final int LOOKUP_MEMORY_DIVISOR = 2;
 
   private final Snapshot snapshot;
   private final QueryContext query;
@@ -128,6 +134,15 @@ final class StageScheduler {
     for (StagedPlan.Stage stage = plan.findNextStage();
         stage != null;
         stage = plan.findNextStage()) {
+      if (stage.isLookupTable()) {
+        LookupTable table = readLookupTable(stage, context, memory);
+        if (table == null) {
+          plan.abandonStage(stage);
+        } else {
+          plan.completeStage(stage, table);
+        }
+        continue;
+      }
       MemoryBudget stageMemory = new MemoryBudget("stage", Long.MAX_VALUE, memory);
       Batch rows = readStage(stage, context, stageMemory);
       // Only EXPLAIN needs a stage's plan, which holds the rows of the stages before it.
@@ -155,7 +170,7 @@ final class StageScheduler {
         () ->
             tryCollectRows(
                 new ExecutablePlan(stage.plan(), context),
-                Math.min(stage.maxRowCount(), exchangePolicy.maxBroadcastRows()),
+                Math.min(OptimizerPolicy.MAX_STAGE_ROWS, exchangePolicy.maxBroadcastRows()),
                 Math.min(
                     SpillPolicy.MAX_OPERATOR_BYTES,
                     query.getMemory().getLimitBytes() / STAGE_MEMORY_DIVISOR),
@@ -163,6 +178,31 @@ final class StageScheduler {
     return stage.plan() instanceof Plan.RemoteScan scan
         ? snapshot.readJoinInput(TableQuery.of(context.getTable(scan.table()), scan), query, reader)
         : reader.get();
+  }
+
+  /** Returns null if the rows of the stage do not suit a lookup table. */
+  private @Nullable LookupTable readLookupTable(
+      StagedPlan.Stage stage, PlanContext context, MemoryBudget memory) {
+    if (!(stage.plan() instanceof Plan.RemoteScan scan)
+        || exchangePolicy.maxBroadcastRows() < OptimizerPolicy.MAX_STAGE_ROWS) {
+      return null;
+    }
+    return snapshot.readLookupTable(
+        TableQuery.of(context.getTable(scan.table()), scan),
+        stage.getKeyIndex(),
+        query,
+        () -> {
+          try (BatchCursor cursor = openPlan(new ExecutablePlan(scan, context), memory)) {
+            return LookupTableBuilder.tryBuildTable(
+                cursor,
+                Vectors.getTypes(scan.outputs()),
+                stage.getKeyIndex(),
+                Math.min(
+                    SpillPolicy.MAX_OPERATOR_BYTES,
+                    query.getMemory().getLimitBytes() / LOOKUP_MEMORY_DIVISOR),
+                memory);
+          }
+        });
   }
 
   /**

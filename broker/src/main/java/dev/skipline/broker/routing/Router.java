@@ -3,7 +3,6 @@ package dev.skipline.broker.routing;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.broker.admission.Admission;
-import dev.skipline.broker.admission.WorkCost;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   public static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
 
-  /** A grouping with too many groups for a broker is expected to need this share of memory. */
-  private static final int WIDE_GROUPING_MEMORY_DIVISOR = 18;
-
   private final RpcClient client;
   private final SpillSpace spillSpace;
   private final ScanCostModel costModel = new ScanCostModel();
@@ -48,6 +44,7 @@ public final class Router {
       Caffeine.newBuilder().maximumSize(1000).expireAfterWrite(Duration.ofMinutes(10)).build();
 
   private volatile CatalogState state = CatalogState.EMPTY;
+  private volatile int featureLevel;
   private volatile Map<Integer, RoutedNode> nodes = Map.of();
   private volatile Map<Integer, String> zonesByNodeId = Map.of();
   private final LoadMonitor loadMonitor = new LoadMonitor(() -> nodes.values());
@@ -66,7 +63,11 @@ public final class Router {
   }
 
   public int getFeatureLevel() {
-    return state.featureLevel();
+    return featureLevel;
+  }
+
+  public void setFeatureLevel(int level) {
+    featureLevel = level;
   }
 
   /** Follows the catalog; one thread calls it, in position order. */
@@ -75,6 +76,7 @@ public final class Router {
       updateNodes(newState.nodes().values());
     }
     state = newState;
+    setFeatureLevel(newState.featureLevel());
   }
 
   public void updateNodes(Collection<StorageNodeInfo> members) {
@@ -99,11 +101,6 @@ public final class Router {
 
   public Admission getAdmission() {
     return admission;
-  }
-
-  /** Returns the cost of a merge of more groups than a broker holds. */
-  public WorkCost estimateWideGroupingCost() {
-    return new WorkCost(0, 0, loadMonitor.getLoad().memoryBytes() / WIDE_GROUPING_MEMORY_DIVISOR);
   }
 
   public int getNodeCount() {
@@ -179,7 +176,8 @@ public final class Router {
     return (long) Math.exp(logTypicalLatencyNanos);
   }
 
-  public void recordLatency(RoutedNode node, long startNanos) {
+  /** Records a request that has used {@code cpuNanos} of CPU time since {@code startNanos}. */
+  public void recordLatency(RoutedNode node, long startNanos, long cpuNanos) {
     long nowNanos = System.nanoTime();
     double logRatio =
         Math.log((double) Math.max(RoutingPolicy.MIN_LATENCY_NANOS, nowNanos - startNanos));
@@ -187,11 +185,13 @@ public final class Router {
       logRatio -= logTypicalLatencyNanos;
       logTypicalLatencyNanos += RoutingPolicy.CLUSTER_LATENCY_SMOOTHING * logRatio;
     }
-    node.recordSlowdown(logRatio, nowNanos);
+    node.recordLatency(nowNanos - startNanos, cpuNanos, nowNanos);
     updateExcessPenalties(nowNanos);
   }
 
-  /** Compares each node's sustained CPU use with the mean, at most once per interval. */
+  /**
+   * Compares each node's delays and sustained CPU use with the others', at most once per interval.
+   */
   synchronized void updateExcessPenalties(long nowNanos) {
     long elapsedNanos = nowNanos - balanceNanos;
     if (elapsedNanos < RoutingPolicy.BALANCE_INTERVAL_NANOS) {
@@ -199,14 +199,21 @@ public final class Router {
     }
     balanceNanos = nowNanos;
     List<RoutedNode> liveNodes = nodes.values().stream().filter(node -> !node.isDown()).toList();
+    DelayMeter.compareMeters(liveNodes.stream().map(RoutedNode::getDelayMeter).toList(), nowNanos);
     double utilizationSum = 0;
+    int normalCount = 0;
     double warmthSum = 0;
     for (RoutedNode node : liveNodes) {
-      utilizationSum += node.updateSustainedUtilization(nowNanos, elapsedNanos);
+      double utilization = node.updateSustainedUtilization(nowNanos, elapsedNanos);
+      // A slow node is avoided, and its low CPU use is no reason to penalize all others.
+      if (!node.isSlow()) {
+        utilizationSum += utilization;
+        normalCount++;
+      }
       warmthSum += node.getLoad().warmth();
     }
     for (RoutedNode node : liveNodes) {
-      node.updateExcessPenalty(utilizationSum / liveNodes.size());
+      node.updateExcessPenalty(utilizationSum / Math.max(1, normalCount));
       node.setMeanWarmth(warmthSum / liveNodes.size());
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
@@ -195,6 +196,35 @@ public final class RaftMember implements AutoCloseable {
   boolean isCaughtUp() {
     RecoveryFloor floor = transport.findFloor();
     return floor != null && isAlive() && getLastEntry().compareTo(floor.lastEntry()) >= 0;
+  }
+
+  /**
+   * Returns whether this member has acknowledged no entry after the state of {@code identity}. A
+   * log that may have lost entries proves nothing. It may wait for the log's lock.
+   */
+  public boolean endsWithState(StateIdentity identity) {
+    if (!isCaughtUp() || transport.getMarkedPosition().get() == LeaderLog.UNVERIFIED) {
+      return false;
+    }
+    // In this order, every entry that the log had when the call began is applied or counted.
+    long lastIndex = getLastEntry().getIndex();
+    long unappliedCount =
+        Math.max(0, lastIndex - stateMachine.getLastAppliedTermIndex().getIndex());
+    CatalogState state = getAppliedLog().state();
+    List<List<NodeAddress>> voterSets = getVoterSets();
+    if (!logId.equals(identity.logId())
+        || voterSets.size() != 1
+        || !Set.copyOf(voterSets.getFirst()).equals(Set.copyOf(identity.voters()))
+        || state.position() + unappliedCount != identity.position()) {
+      return false;
+    }
+    // A follower applies an entry only at the next heartbeat, often after a broker has read it.
+    return identity
+        .requestId()
+        .equals(
+            unappliedCount == 0
+                ? state.getRequestId(state.position())
+                : new LogInspector(division.getRaftLog(), stateMachine).findRequestId(lastIndex));
   }
 
   public AppliedLog getAppliedLog() {
