@@ -169,3 +169,22 @@ No query failed. c08ac70 also has the faster scans and groupings of the same rel
 
 Learning was to be on by default once it halved the blend's CPU, builds included, and cost nothing on traffic that never repeats. Neither was shown, and the tighter
 limits are unmeasured, so it is off. Leaving it on would have followed the goal of no tuning, but the only run on the present engine shows a net cost.
+
+## On by default
+
+[Cubes](rollup-selection.md#cubes-by-price) made learning a net gain. The rehearsal had **one** run with it off and then one with it on, on the same directory and query seed, after a restart: tuning templates,
+300 queries/s for six minutes, a load a minute, a 15 s timeout, an otherwise idle machine. It had the cubes and the concurrent steps, but not yet the new indexes, admission or operators of the same release.
+
+| By minute | Off | On |
+|---|---|---|
+| Storage processes, CPU s | 523, 427, 421, 400, 373, 373 | 490, 390, 347, 344, 308, **378** |
+| Their write threads, CPU s | 1, 1, 0, 0, 1, 1 | 55, 30, 15, 28, 16, 9 |
+| Refused or timed out, of 18,000 | 3,968, 266, 187, 73, 62, 135 | 500, 4, 14, 5, 0, 10 |
+| Short p99, ms | failed, 725, 467, 208, 164, 300 | 1,025, 138, 102, 151, 95, 175 |
+| The advisor, CPU s | | 15, 9, 4, 11, 11, 8 |
+
+It learned 23 rollups of 489 MB and one index. Six sampled answers of each run were right. The first run compiled more (85 CPU s in its first minute against 41), so the first minute overstates the gain.
+
+- **The goal of halving the blend's CPU time is missed:** it fell by 10% with builds included, while 4% more queries were answered.
+- `aggregate_of_aggregates` took 668 s without learning and 703 with it, a third of all. No rollup serves it.
+- Reports over a month fell from 363 s to under 120, and standard dashboards from 58 to 24. **Drill-down did not gain** (324 s and 325). The replay predicts little at this density.

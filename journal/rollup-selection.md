@@ -100,3 +100,70 @@ The constants of `LearningCosts` are judgments from the first attempt's figures,
 - **Many distinct values do not make an index useful.** `handset_model` has thousands, but most rows have a frequent one. The test is now the frequency of the median row's value.
 - **One session's threshold on a measure** made the measure a key, in a rollup of 12.5M rows that no query read. A column with many values now needs over 16 such queries.
 - **Merging keys into a rollup with a set** divided the set among more groups for one-off queries. Such a rollup now takes only keys that add no rows.
+
+## Cubes by price
+
+This replaced the narrow selector. Its fixed limits (a row per 256 for merging, a row per 32 for any rollup) had been tuned on a small table, and a narrow rollup serves no shape that is new.
+
+### The best possible gain
+
+**Method.** The table reads of 150,000 blend queries (tuning templates, caches on, no loads, 40M rows, one busy node of 4 cores) were recorded with their measured CPU time. Rows and times were then
+scaled to a denser table, and the real log and selector replayed the first three quarters against a simulated builder. The last quarter was scored with the selector's own read model, so the figures
+are predictions. 89% of the CPU time had a template. The replay program was temporary.
+
+| Rows an hour | Conditions | Rollups; bytes per base row | Share of the templates' CPU time that remains |
+|---|---|---|---|
+| 2M | **Bound:** every query has a free rollup of its own keys | Thousands | 0.35 |
+| 2M | As many queries as recorded: a minute at 1,800/s | 19; 6 | 0.72 |
+| 2M | Builds priced as for 15 times as many | 41; 31 | 0.66 |
+| 2M | The same with a budget of 100 bytes instead of 40; with 200 entries | 45; 53 and 61; 30 | 0.62; 0.64 |
+| 2M | Builds nearly free, 100 bytes, a log of 16,384, twice the seeds | 31; 98 | 0.61 |
+| 267,000 | As many queries as recorded | 18; 5 | 0.78 |
+| 80M | Builds priced as for 15 times as many | 40; 33 | 0.39 |
+
+**Rollups cannot remove most of the warm blend's CPU time at 2M rows an hour.** No setting got below 0.61, and the defaults get 87% of that gain. Caches already answer what repeats. Drill-down is 41% of the
+recorded time. It needs two to six of 21 dimensions, whose popularity changes every few seconds at these rates. Even the 17 small ones have about 28 bits of entropy together, and a day has 2^25.5 rows.
+At production density the same keys leave far fewer rows, and the advisor removes three fifths. The scaling keeps the small table's subscribers, which flatters rollups by subscriber.
+
+| What remained at 2M rows an hour | Share of all recorded CPU time |
+|---|---|
+| Keys that leave over one row in 33: subscriber, tower, host or handset model beside others | 0.24 |
+| Smaller combinations of keys that no chosen rollup has | 0.19 |
+| A fresh threshold on a measure | 0.10 |
+| Sets and histograms | 0.04 |
+
+### Design
+
+| Choice | Alternative, and why not |
+|---|---|
+| A rollup grows from one demand by the key with the greatest saving per logarithm of added rows | Not tried: by surplus alone, which would take a popular large key first and leave no room for small ones. Keys that follow from others (region and switch beside city) are free in this order. |
+| Bytes and entries have a price: all free ones together cost a tenth of what rollups could still save | The logged cost grows for hours while build costs do not, so without a price the first candidates fill the budget. Factors of 0.03 and 0.3 changed the result by under 0.03. |
+| A demand counts by `1 - 1/n`, where `n` queries have needed its rarest key or aggregate | `1 - 4/n`, meant to discount sessions, changed nothing. |
+| A build must be repaid in full by logged queries | At 267,000 rows an hour over 13 minutes, CPU time with builds was 0.87 of the base for a factor of 1 or 2, and 0.91 for 0.5, which ends at 0.76 instead of 0.78. |
+| A rollup is designed for twice the logged queries | Factors of 1 and 4 were within 0.01. |
+| The log is a priority sample | Evicting the cheapest never admits a new frequent template once single costly queries fill the log. Four times the size gained nothing. |
+| An existing rollup is worth what the logged queries would cost more without it | Its measured saving also counts what a wider rollup would have saved, so superseded ones would never leave. |
+| A search repeats when the logged cost has grown by a fifth | A pause of 100 times the last search made the first reaction take 30 s. |
+| Four build steps run at a time | One step at a time used 2.4% of the cores of 300 nodes, since each phase waits for its slowest node. The gain was not measured alone. |
+| Builds rely on the node's share for background work | A second thread pool at normal priority, used while brokers refuse queries, was written and removed as a duplicate of that share. |
+
+The build model predicts 20, 88 and 420 ns a row for three rollups that were measured at 18, 100 and 460. A search takes 1 to 3 CPU s with a full log, whatever the number of nodes or queries.
+
+### A second sort order
+
+400 drill-down queries, drawn by the length of their time range, ran over 16.7M rows of 2M an hour, on the base layout and on a copy sorted by nine small columns. The machine was busy, and caches were off.
+
+| Pass | Base layout, CPU s | Sorted copy | The cheaper one for each query |
+|---|---|---|---|
+| 1, cold code | 13.6 | 6.8 | 5.0 |
+| 2 | 6.7 | 5.4 | 3.5 |
+| 3 | 6.4 | 6.3 | 3.7 |
+
+A perfect choice would save up to 45% of drill-down for twice the storage, and the minimum of two noisy times overstates that. The costliest queries filter on a frequent value and spend their time on
+groups, which no order removes; groupings by tower got slower. It was not built.
+
+### Bounding builds (N290)
+
+A query evaluates its aggregates on the rows that pass its filter, and a build on all. The sample now times every expression in the median block of 64 rows, and the price includes that. An expression that exceeds
+1 s plus 20 µs a row in the first sampled segment is not learned. The median misses rare costly rows, so each node also stops a step at ten times its predicted CPU time plus 5 s. A limit on wall time would have
+banned honest builds on busy nodes. A step with several projections is repeated one by one, so that only the cause is banned.

@@ -26,11 +26,13 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -58,25 +60,57 @@ class SelectorTest {
     columns.add(new Column(3, "phone", DataType.TEXT));
     IntStream.range(0, SMALL_COLUMN_COUNT)
         .forEach(index -> columns.add(new Column(4 + index, "c" + index, DataType.INTEGER)));
+    return new Table(
+        new TableSchema(1, "calls", 0, columns, 1, List.of(2), List.of(), 0),
+        Map.of(Projection.BASE_ID, createParts(Projection.BASE_ID, DAY_ROW_COUNT)));
+  }
+
+  private static PartSet createParts(int projectionId, long dayRowCount) {
     List<Part> parts = new ArrayList<>();
     for (int day = 0; day < DAY_COUNT; day++) {
-      StoredFile file = new StoredFile(new FileId(1, day), 1, 0, List.of(1));
+      StoredFile file = new StoredFile(new FileId(1 + projectionId, day), 1, 0, List.of(1));
       long start = day * Timestamps.MICROS_PER_DAY;
       parts.add(
           new Part(
-              Projection.BASE_ID,
+              projectionId,
               day,
               start,
               start + Timestamps.MICROS_PER_DAY - 1,
-              DAY_ROW_COUNT,
+              dayRowCount,
               1,
               List.of(1L),
               file,
               List.of(file)));
     }
-    return new Table(
-        new TableSchema(1, "calls", 0, columns, 1, List.of(2), List.of(), 0),
-        Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)));
+    return PartSet.EMPTY.replaceParts(List.of(), parts);
+  }
+
+  /** Adds a built rollup of all days, whose ID follows the earlier ones from 1. */
+  private void addRollup(long dayRowCount, @Nullable String buildError, Expression... keys) {
+    List<LearnedProjection> projections = new ArrayList<>(table.learnedProjections());
+    int id = projections.size() + 1;
+    GroupTemplate template = createTemplate(keys);
+    projections.add(
+        new LearnedProjection(
+            createRollup(id, template),
+            LearnedProjection.ALL_DAYS,
+            5,
+            buildError == null ? LearnedProjection.Mode.AUTOMATIC : LearnedProjection.Mode.BANNED,
+            buildError));
+    Map<Integer, PartSet> parts = new HashMap<>(table.partsByProjection());
+    parts.put(id, buildError == null ? createParts(id, dayRowCount) : PartSet.EMPTY);
+    table = table.withParts(parts).withLearnedProjections(projections);
+  }
+
+  private Projection createRollup(int id, GroupTemplate template) {
+    return Projection.Rollup.create(
+            "", template.listRollupKeys(table.schema()), template.aggregates(), "", null)
+        .copyWith(id, "learned_" + id, true);
+  }
+
+  private static GroupTemplate createTemplate(Expression... keys) {
+    return new GroupTemplate(
+        1, List.of(keys), List.of(AggregateCall.COUNT_ROWS), Timestamps.MICROS_PER_DAY);
   }
 
   /** Every expression is independent of the others. A small column has 10 values. */
@@ -111,8 +145,7 @@ class SelectorTest {
                 : 0);
     usages.add(
         new TemplateUsage(
-            new GroupTemplate(
-                1, List.of(keys), List.of(AggregateCall.COUNT_ROWS), Timestamps.MICROS_PER_DAY),
+            createTemplate(keys),
             queryCount,
             (double) queryCount * rowCounts.countRows(0, classCount),
             nanos,
@@ -124,13 +157,16 @@ class SelectorTest {
   }
 
   private List<Candidate> selectRollups() {
+    return runSearch().candidates();
+  }
+
+  private RollupSelector.Selection runSearch() {
     return RollupSelector.selectRollups(
-            table,
-            createAppraiser(),
-            this::createSample,
-            usages,
-            new RollupSelector.Capacity(8, 1e10, 64))
-        .candidates();
+        table,
+        createAppraiser(),
+        this::createSample,
+        usages,
+        new RollupSelector.Capacity(8, 1e10, 64));
   }
 
   private List<Set<Expression>> selectKeys() {
@@ -230,15 +266,32 @@ class SelectorTest {
     assertThat(selectKeys()).hasSize(1);
   }
 
+  @Test
+  void rollupIsRedundantOnlyIfAWiderOneIsNearlyAsCheap() {
+    addRollup(10, null, getSmallColumn(0));
+    addRollup(80_000, null, TOWER, getSmallColumn(0));
+    addQueries(5, AgeClasses.COUNT, getSmallColumn(0));
+    addQueries(50, AgeClasses.COUNT, TOWER);
+    assertThat(runSearch().redundant()).isEqualTo(table.findLearnedProjection(1));
+    addQueries(500, AgeClasses.COUNT, getSmallColumn(0));
+    assertThat(runSearch().redundant()).isNull();
+  }
+
+  @Test
+  void cubeThatExceededItsLimitLeavesItsQueriesToNarrowerRollups() {
+    addQueries(50, AgeClasses.COUNT, getSmallColumn(0));
+    addQueries(50, AgeClasses.COUNT, getSmallColumn(1));
+    addRollup(0, "53400", getSmallColumn(0), getSmallColumn(1));
+    assertThat(selectKeys())
+        .containsExactlyInAnyOrder(Set.of(getSmallColumn(0)), Set.of(getSmallColumn(1)));
+  }
+
   @ParameterizedTest
   @EnumSource
   void existingOrBannedRollupIsNotChosenAgain(LearnedProjection.Mode mode) {
     addQueries(50, AgeClasses.COUNT, getSmallColumn(0));
     GroupTemplate template = (GroupTemplate) selectRollups().getFirst().template();
-    Projection rollup =
-        Projection.Rollup.create(
-                "", template.listRollupKeys(table.schema()), template.aggregates(), "", null)
-            .copyWith(1, "learned_1", true);
+    Projection rollup = createRollup(1, template);
     table =
         table.withLearnedProjections(
             List.of(new LearnedProjection(rollup, LearnedProjection.ALL_DAYS, 5, mode, null)));

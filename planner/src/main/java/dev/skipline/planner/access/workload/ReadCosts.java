@@ -144,29 +144,37 @@ final class ReadCosts {
         MAX_ROW_NANOS, cpuNanos / (1 + selected.stream().mapToDouble(Scan::weight).sum()));
   }
 
-  /** Credits the learned projections of {@code kind} with what the base layout would have cost. */
-  private void addSavings(
-      List<Scan> selected, double weightNanos, Class<? extends Projection> kind) {
+  /** Credits the learned rollups with what the base layout would have cost. */
+  private void addSavings(double weightNanos) {
     Map<Integer, Double> savings = new HashMap<>();
-    for (Scan scan : selected) {
-      LearnedProjection learned = table.findLearnedProjection(scan.getPart().projectionId());
-      if (learned != null && kind.isInstance(learned.projection())) {
+    for (Scan scan : scans) {
+      if (findLearnedRollup(scan) != null) {
         savings.merge(
-            learned.id(),
-            scan.rowCount * learned.baseRowNanos() - scan.weight * weightNanos,
+            scan.getPart().projectionId(),
+            scan.rowCount * findBaseRowNanos(scan, weightNanos) - scan.weight * weightNanos,
             Double::sum);
       }
     }
     savings.forEach((id, nanos) -> projections.put(id, new ProjectionUsage(1, Math.max(0, nanos))));
   }
 
+  private @Nullable LearnedProjection findLearnedRollup(Scan scan) {
+    LearnedProjection learned = table.findLearnedProjection(scan.getPart().projectionId());
+    return learned != null && learned.projection() instanceof Projection.Rollup ? learned : null;
+  }
+
   private @Nullable TemplateUsage findGroupUsage(
       ScanOutput.Groups groups, LearningSettings settings) {
     double cpuNanos = Math.max(totals.cpuNanos, ABORTED_ROW_NANOS * totals.abortedRowCount);
     double weightNanos = computeWeightNanos(scans, cpuNanos);
-    addSavings(scans, weightNanos, Projection.Rollup.class);
+    addSavings(weightNanos);
+    // A read that a rollup has made cheap shows what that rollup is worth.
+    double baseNanos =
+        scans.stream()
+            .mapToDouble(scan -> scan.rowCount * findBaseRowNanos(scan, weightNanos))
+            .sum();
     GroupTemplate template =
-        cpuNanos < settings.getMinReadNanos()
+        baseNanos < settings.getMinReadNanos()
             ? null
             : GroupTemplate.matchQuery(table, window, groups);
     TemplateUsage usage = template == null ? null : divideNanos(template, weightNanos);
@@ -212,9 +220,8 @@ final class ReadCosts {
     if (isBase(part)) {
       return part.isStray() || scan.read.isLookup() ? 0 : weightNanos;
     }
-    LearnedProjection learned = table.findLearnedProjection(part.projectionId());
-    return learned != null && learned.projection() instanceof Projection.Rollup
-        ? learned.baseRowNanos()
-        : 0;
+    LearnedProjection learned = findLearnedRollup(scan);
+    // A query that prunes most stored rows would prune the base layout too.
+    return learned != null ? Math.min(learned.baseRowNanos(), ROLLUP_ROW_WEIGHT * weightNanos) : 0;
   }
 }
