@@ -173,7 +173,7 @@ limits are unmeasured, so it is off. Leaving it on would have followed the goal 
 ## On by default
 
 [Cubes](rollup-selection.md#cubes-by-price) made learning a net gain. The rehearsal had **one** run with it off and then one with it on, on the same directory and query seed, after a restart: tuning templates,
-300 queries/s for six minutes, a load a minute, a 15 s timeout, an otherwise idle machine. It had the cubes and the concurrent steps, but not yet the new indexes, admission or operators of the same release.
+300 queries/s for six minutes, a load a minute, a 15 s timeout, an otherwise idle machine. It had the cubes and the concurrent steps, but not yet their forecast, or the new indexes, admission and operators of the same release.
 
 | By minute | Off | On |
 |---|---|---|

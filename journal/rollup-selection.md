@@ -139,15 +139,31 @@ At production density the same keys leave far fewer rows, and the advisor remove
 | A rollup grows from one demand by the key with the greatest saving per logarithm of added rows | Not tried: by surplus alone, which would take a popular large key first and leave no room for small ones. Keys that follow from others (region and switch beside city) are free in this order. |
 | Bytes and entries have a price: all free ones together cost a tenth of what rollups could still save | The logged cost grows for hours while build costs do not, so without a price the first candidates fill the budget. Factors of 0.03 and 0.3 changed the result by under 0.03. |
 | A demand counts by `1 - 1/n`, where `n` queries have needed its rarest key or aggregate | `1 - 4/n`, meant to discount sessions, changed nothing. |
-| A build must be repaid in full by logged queries | At 267,000 rows an hour over 13 minutes, CPU time with builds was 0.87 of the base for a factor of 1 or 2, and 0.91 for 0.5, which ends at 0.76 instead of 0.78. |
-| A rollup is designed for twice the logged queries | Factors of 1 and 4 were within 0.01. |
+| Logged queries must repay a build in full, or down to a quarter by the square root of their effective number | See [below](#investing-earlier). |
+| A rollup is designed for six times the logged queries, and its seed's own keys are the fallback | The same. |
 | The log is a priority sample | Evicting the cheapest never admits a new frequent template once single costly queries fill the log. Four times the size gained nothing. |
 | An existing rollup is worth what the logged queries would cost more without it | Its measured saving also counts what a wider rollup would have saved, so superseded ones would never leave. |
 | A search repeats when the logged cost has grown by a fifth | A pause of 100 times the last search made the first reaction take 30 s. |
 | Four build steps run at a time | One step at a time used 2.4% of the cores of 300 nodes, since each phase waits for its slowest node. The gain was not measured alone. |
+| Beyond two steps, only one within a factor of four of the best running priority starts | On 30 busy nodes, builds got about 13% of the cores, and rollups that went on to save 2,000 to 3,000 s shared them with indexes that saved under 50. The gain was not measured. |
 | Builds rely on the node's share for background work | A second thread pool at normal priority, used while brokers refuse queries, was written and removed as a duplicate of that share. |
 
 The build model predicts 20, 88 and 420 ns a row for three rollups that were measured at 18, 100 and 460. A search takes 1 to 3 CPU s with a full log, whatever the number of nodes or queries.
+
+### Investing earlier
+
+The tables above are for full repayment and a design for twice the logged queries. On the half slice at 300 queries/s, that version was still adding rollups after eight minutes. Several large ones had been chosen for a few costly
+queries, and saved a tenth of their build. The advisor now counts queries by Kish's effective sample size, and forecasts from it. These are single replays of 113,000 queries with 15% of the cores for builds; repeats differ by about 0.02.
+
+| Rule | 2M rows an hour: remains at the end | CPU time of the run, with builds | 267,000: remains | With builds |
+|---|---|---|---|---|
+| Full repayment, twice the queries | 0.69 to 0.71 | 0.85 to 0.87 | 0.78 | 0.87 |
+| Forecast, twice the queries | 0.69 | 0.88 | | |
+| **Forecast, six times the queries** | 0.65 to 0.67 | 0.87 to 0.90 | 0.76 | **0.93** |
+
+It reaches in six minutes what took 15 times as many queries, and costs more in those minutes. Builds use cores that queries leave idle or a fixed share, so the remaining cost of queries decides the rate that holds.
+
+In that run of the half slice, 55% of the CPU time of costly drill-down queries named the tower, host or handset model, and 24% had a threshold on a measure. Distinct counts took as long from rollups with sets as without.
 
 ### A second sort order
 

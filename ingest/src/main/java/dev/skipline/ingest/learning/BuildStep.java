@@ -27,13 +27,18 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One commit that removes or adds learned parts of a table, as planned on {@code state}. */
+/**
+ * One commit that removes or adds learned parts of a table, as planned on {@code state}.
+ *
+ * @param priority the saving per CPU time of its best projection
+ */
 record BuildStep(
     CatalogClient catalog,
     CatalogState state,
     Table table,
     List<Part> removedParts,
-    List<Task> tasks) {
+    List<Task> tasks,
+    double priority) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BuildStep.class);
   private static final Duration TARGET_CHECK_INTERVAL = Duration.ofSeconds(2);
 

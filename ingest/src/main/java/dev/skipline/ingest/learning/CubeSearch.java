@@ -37,7 +37,7 @@ final class CubeSearch {
    * A rollup is designed for this many times the logged queries. One that fits only those would
    * soon be replaced by a wider one.
    */
-  private static final double HORIZON_FACTOR = 2;
+  private static final double HORIZON_FACTOR = 6;
 
   /** Keys with their best aggregates and extent. */
   private record Draft(

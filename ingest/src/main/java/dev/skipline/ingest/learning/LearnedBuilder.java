@@ -52,6 +52,17 @@ final class LearnedBuilder {
   /** A step waits for its slowest node in each phase, and the other steps use that time. */
   private static final int MAX_RUNNING_STEP_COUNT = 4;
 
+  /**
+   * A step takes only tasks whose priority is within this factor of its first. Beyond {@link
+   * #MIN_RUNNING_STEP_COUNT}, it must also be within this factor of the best running step's.
+   */
+  private static final double MAX_PRIORITY_RATIO = 4;
+
+  private static final int MIN_RUNNING_STEP_COUNT = 2;
+
+  /** New loads have far higher priorities, and share a step to derive rollups from each other. */
+  private static final double MAX_PRIORITY = 4;
+
   /** Small loads are collected for this long, so that each does not get a part of every rollup. */
   private static final Duration SMALL_BUILD_INTERVAL = Duration.ofSeconds(30);
 
@@ -62,13 +73,18 @@ final class LearnedBuilder {
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_RETRY_DOUBLINGS = 8;
 
+  /** What one projection lacks. The priority is its saving per CPU time of those tasks. */
+  private record Backlog(List<Task> tasks, double priority) {}
+
+  private record RunningStep(Set<Target> targets, double priority) {}
+
   private record Failure(int count, long retryNanos) {}
 
   private final CatalogClient catalog;
   private final RpcClient client;
   private final QueryContext context;
   private final Benefits benefits;
-  private final Map<Thread, Set<Target>> runningSteps = new HashMap<>();
+  private final Map<Thread, RunningStep> runningSteps = new HashMap<>();
 
   /** A target that has failed is retried alone, so that it cannot fail others again. */
   private final Cache<Target, Failure> failures =
@@ -110,7 +126,8 @@ final class LearnedBuilder {
       if (step != null) {
         BuildStep started = step;
         runningSteps.put(
-            Thread.startVirtualThread(() -> runStep(started, lease)), step.collectTargets());
+            Thread.startVirtualThread(() -> runStep(started, lease)),
+            new RunningStep(step.collectTargets(), step.priority()));
       }
       return step != null;
     } finally {
@@ -124,14 +141,18 @@ final class LearnedBuilder {
     Set<Part> removedParts = new LinkedHashSet<>(listExpiredParts(table));
     removedParts.addAll(checksFiles ? listLostParts(state, table) : List.of());
     removedParts.removeIf(part -> isRunning(Target.of(part)) || isDelayed(Target.of(part)));
-    List<Task> tasks = removedParts.isEmpty() ? planTasks(state, table) : List.of();
-    return removedParts.isEmpty() && tasks.isEmpty()
+    Backlog next =
+        fillStep(
+            removedParts.isEmpty() ? listBacklogs(state, table) : List.of(),
+            STEP_NANOS_PER_NODE * state.nodes().size());
+    return removedParts.isEmpty() && next.tasks.isEmpty()
         ? null
-        : new BuildStep(catalog, state, table, List.copyOf(removedParts), tasks);
+        : new BuildStep(
+            catalog, state, table, List.copyOf(removedParts), next.tasks, next.priority);
   }
 
   private boolean isRunning(Target target) {
-    return runningSteps.values().stream().anyMatch(targets -> targets.contains(target));
+    return runningSteps.values().stream().anyMatch(step -> step.targets.contains(target));
   }
 
   private boolean isDelayed(Target target) {
@@ -190,22 +211,19 @@ final class LearnedBuilder {
         .toList();
   }
 
-  /**
-   * Returns the next tasks. Projections go by their benefit per remaining work, so new loads come
-   * first and a backfill runs to its end.
-   */
-  private List<Task> planTasks(CatalogState state, Table table) {
+  /** Returns the highest priority first, so new loads come first and a backfill runs to its end. */
+  private List<Backlog> listBacklogs(CatalogState state, Table table) {
     if (!state.isLearning()
         || state.nodes().values().stream().filter(StorageNodeInfo::isWritable).count()
             < state.replicaCount()) {
       return List.of();
     }
-    List<Map.Entry<List<Task>, Double>> ranked = new ArrayList<>();
+    List<Backlog> ranked = new ArrayList<>();
     long maxRowCount = 0;
     for (Footprint footprint : Footprint.listFootprints(table, RowCounts.of(table))) {
       List<Task> tasks = listTasks(state, table, footprint);
       ranked.add(
-          Map.entry(
+          new Backlog(
               tasks,
               benefits.getSavedNanos(footprint.learned())
                   / (1 + tasks.stream().mapToDouble(Task::cpuNanos).sum())));
@@ -215,27 +233,37 @@ final class LearnedBuilder {
         && recentBuilds.getIfPresent(table.schema().id()) != null) {
       return List.of();
     }
-    ranked.sort(Map.Entry.<List<Task>, Double>comparingByValue().reversed());
-    return fillStep(
-        ranked.stream().flatMap(entry -> entry.getKey().stream()).toList(),
-        STEP_NANOS_PER_NODE * state.nodes().size());
+    ranked.sort(Comparator.comparingDouble(Backlog::priority).reversed());
+    return ranked;
   }
 
-  private List<Task> fillStep(List<Task> tasks, double maxNanos) {
+  /** Returns the tasks of the next step, which may be none, with the priority of the first. */
+  private Backlog fillStep(List<Backlog> backlogs, double maxNanos) {
+    double runningPriority =
+        runningSteps.size() < MIN_RUNNING_STEP_COUNT
+            ? 0
+            : runningSteps.values().stream().mapToDouble(RunningStep::priority).max().orElse(0);
     List<Task> step = new ArrayList<>();
+    double stepPriority = 0;
     double cpuNanos = 0;
-    for (Task task : tasks) {
-      if (failures.getIfPresent(task.target()) == null) {
-        cpuNanos += task.cpuNanos();
-        if (cpuNanos > maxNanos && !step.isEmpty()) {
-          break;
+    for (Backlog backlog : backlogs) {
+      if (MAX_PRIORITY_RATIO * backlog.priority < Math.max(runningPriority, stepPriority)) {
+        break;
+      }
+      for (Task task : backlog.tasks) {
+        if (failures.getIfPresent(task.target()) == null) {
+          cpuNanos += task.cpuNanos();
+          if (cpuNanos > maxNanos && !step.isEmpty()) {
+            return new Backlog(step, stepPriority);
+          }
+          step.add(task);
+          stepPriority = Math.max(stepPriority, Math.min(backlog.priority, MAX_PRIORITY));
+        } else if (step.isEmpty() && !isDelayed(task.target())) {
+          return new Backlog(List.of(task), 0);
         }
-        step.add(task);
-      } else if (step.isEmpty() && !isDelayed(task.target())) {
-        return List.of(task);
       }
     }
-    return step;
+    return new Backlog(step, stepPriority);
   }
 
   /** Returns what one projection lacks, newest day first. */

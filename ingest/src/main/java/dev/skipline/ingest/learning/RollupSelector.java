@@ -48,6 +48,12 @@ final class RollupSelector {
   /** A rollup that costs more than this many scans needs more queries than one session sends. */
   private static final int MAX_SESSION_SCAN_COUNT = 3;
 
+  /** The greatest multiple of its logged saving that a rollup is expected to bring. */
+  private static final double MAX_FORECAST_FACTOR = 4;
+
+  /** Up to this many queries predict only as many again. */
+  private static final double MIN_FORECAST_QUERY_COUNT = 4;
+
   /** What is left for further rollups. */
   record Capacity(int buildCount, double byteCount, int entryCount) {}
 
@@ -264,13 +270,19 @@ final class RollupSelector {
                   appraiser,
                   keys -> createGrain(keys, bucketMicros))
               .findTemplate();
-      GroupTemplate template = sortKeys(grown).removeDerivedAggregates(table);
+      Option wide = createOption(grown);
       options.add(
-          new Option(
-              new RollupDesign(template, createGrain(template.keys(), bucketMicros), table, items),
-              null));
+          appraiseOption(wide, appraiser) != null
+              ? wide
+              : createOption(seed.template.withBucket(bucketMicros)));
     }
     return options;
+  }
+
+  private Option createOption(GroupTemplate unsorted) {
+    GroupTemplate template = sortKeys(unsorted).removeDerivedAggregates(table);
+    RollupGrain grain = createGrain(template.keys(), template.bucketMicros());
+    return new Option(new RollupDesign(template, grain, table, items), null);
   }
 
   /** Hours also serve the partial days of a time range. */
@@ -340,10 +352,17 @@ final class RollupSelector {
         new Savings(design.grain, demands.stream().filter(design::canServe).toList(), items);
     Appraiser.RowCosts costs =
         design.grain.estimateCosts(design.template.aggregates(), savings.getBaseRowNanos());
-    return savings.getQueryCount() <= LearningCosts.MAX_SESSION_QUERY_COUNT
-            && costs.buildNanos() > MAX_SESSION_SCAN_COUNT * costs.baseNanos()
-        ? null
-        : appraiser.appraiseTemplate(design.template, option.extended, savings.nanosByClass, costs);
+    double queryCount = savings.computeEffectiveCount();
+    if (queryCount <= LearningCosts.MAX_SESSION_QUERY_COUNT
+        && costs.buildNanos() > MAX_SESSION_SCAN_COUNT * costs.baseNanos()) {
+      return null;
+    }
+    // The more queries have needed it, the more certain it is that others will.
+    double forecastFactor =
+        Math.clamp(Math.sqrt(queryCount / MIN_FORECAST_QUERY_COUNT), 1, MAX_FORECAST_FACTOR);
+    return appraiser
+        .withRepaidShare(appraiser.repaidShare() / forecastFactor)
+        .appraiseTemplate(design.template, option.extended, savings.nanosByClass, costs);
   }
 
   private @Nullable LearnedProjection findRedundant(

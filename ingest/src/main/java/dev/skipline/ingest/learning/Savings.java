@@ -1,6 +1,7 @@
 package dev.skipline.ingest.learning;
 
 import dev.skipline.planner.access.workload.AgeClasses;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -11,9 +12,9 @@ import java.util.List;
  */
 final class Savings {
   final double[] nanosByClass = new double[AgeClasses.COUNT];
-  private double queryCount;
   private double rowCount;
   private double baseNanos;
+  private double sumOfSquares;
 
   /** Takes the demands whose keys and aggregates the rollup has. */
   Savings(RollupGrain grain, List<Demand> served, DemandItems items) {
@@ -49,25 +50,28 @@ final class Savings {
 
   private void addDemand(RollupGrain grain, Demand demand, double weight) {
     double readShare = grain.estimateReadShare(demand);
-    boolean savesTime = false;
+    double sumNanos = 0;
     for (int ageClass = 0; ageClass < AgeClasses.COUNT; ageClass++) {
       double nanos = weight * demand.computeSaving(ageClass, grain.bucketMicros, readShare);
       nanosByClass[ageClass] += nanos;
-      savesTime |= nanos > 0;
+      sumNanos += nanos;
     }
-    if (savesTime) {
-      queryCount += demand.queryCount;
+    if (sumNanos > 0) {
+      sumOfSquares += sumNanos * sumNanos / demand.queryCount;
       rowCount += demand.rowCount;
       baseNanos += demand.rowCount * demand.rowNanos;
     }
   }
 
-  /** Returns the number of queries that would gain. */
-  double getQueryCount() {
-    return queryCount;
+  /**
+   * Returns the number of equal queries that would predict the saving as reliably (Kish's effective
+   * sample size). It is small if a few queries make up most of the saving.
+   */
+  double computeEffectiveCount() {
+    return sumOfSquares == 0 ? 0 : Math.pow(Arrays.stream(nanosByClass).sum(), 2) / sumOfSquares;
   }
 
-  /** Returns their CPU time per row on the base layout. */
+  /** Returns the CPU time per base row of the queries that would gain. */
   double getBaseRowNanos() {
     return baseNanos / Math.max(1, rowCount);
   }

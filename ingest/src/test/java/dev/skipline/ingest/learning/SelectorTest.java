@@ -217,6 +217,18 @@ class SelectorTest {
   }
 
   @Test
+  void manyQueriesGetARollupBeforeTheyHaveRepaidIt() {
+    evaluationNanos = 250;
+    addQueries(
+        20,
+        AgeClasses.COUNT,
+        FACTORY.createCall(">", PHONE, new Expression.Constant("5", DataType.TEXT)));
+    assertThat(selectRollups())
+        .singleElement()
+        .matches(candidate -> candidate.savedNanos() < candidate.buildNanos());
+  }
+
+  @Test
   void rollupCoversOnlyTheDaysThatRepayIt() {
     addQueries(50, 2, getSmallColumn(0));
     assertThat(selectRollups()).singleElement().extracting(Candidate::getDayCount).isEqualTo(8);
