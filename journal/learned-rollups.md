@@ -188,3 +188,6 @@ It learned 23 rollups of 489 MB and one index. Six sampled answers of each run w
 - **The goal of halving the blend's CPU time is missed:** it fell by 10% with builds included, while 4% more queries were answered.
 - `aggregate_of_aggregates` took 668 s without learning and 703 with it, a third of all. No rollup serves it.
 - Reports over a month fell from 363 s to under 120, and standard dashboards from 58 to 24. **Drill-down did not gain** (324 s and 325). The replay predicts little at this density.
+
+With the forecast, ad hoc queries alone (40M rows, 100/s for 130 s after a restart, 4 shared cores, **one** run each) cost the storage node 9.3 CPU ms a query with learning off and **10.1** with it on, of which the queries took
+4.6 and 4.3. Their columns recur, so two rollups were built, which had saved about their predicted cost by the end. The catalog's leader used 0.15 cores more. That such traffic costs no more is not shown.
