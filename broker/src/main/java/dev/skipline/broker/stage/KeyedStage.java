@@ -2,7 +2,6 @@ package dev.skipline.broker.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Streams;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.KeyedGrouper;
 import dev.skipline.broker.scan.DistributedScan;
@@ -117,31 +116,46 @@ final class KeyedStage extends ConsumerStage {
             .collect(
                 Collectors.groupingBy(
                     task -> requireNonNull(task.part().buckets()).getBucket(task.segmentIndex())));
+    List<List<ScanTask>> buckets =
+        IntStream.range(0, tasks.bucketCount())
+            .mapToObj(bucket -> tasksByBucket.getOrDefault(bucket, List.of()))
+            .toList();
+    Map<Integer, Integer> nodeIds =
+        BucketAssignment.assignBuckets(buckets.stream().map(KeyedStage::findHolderIds).toList());
     var encoded = ExchangeProtocol.EncodedFragment.encode(fragment);
     return new Layout(
-        IntStream.range(0, tasks.bucketCount())
-            .mapToObj(
-                bucket -> planTask(bucket, tasksByBucket.getOrDefault(bucket, List.of()), encoded))
+        IntStream.range(0, buckets.size())
+            .mapToObj(bucket -> planTask(bucket, buckets.get(bucket), nodeIds.get(bucket), encoded))
             .toList(),
         PlanProperties.isDeterministic(fragment) && PlanProperties.isDeterministic(query.groups()),
         false);
   }
 
+  private static StoredFile getFile(ScanTask scan) {
+    return scan.part().segments().get(scan.segmentIndex());
+  }
+
+  /** Returns the nodes that store all segments of {@code scans}; none if there is no segment. */
+  private static Set<Integer> findHolderIds(List<ScanTask> scans) {
+    Set<Integer> holderIds =
+        new HashSet<>(scans.isEmpty() ? List.of() : getFile(scans.getFirst()).replicas());
+    scans.forEach(scan -> holderIds.retainAll(getFile(scan).replicas()));
+    return holderIds;
+  }
+
   private TaskPlan planTask(
-      int bucket, List<ScanTask> scans, ExchangeProtocol.EncodedFragment encoded) {
-    List<StoredFile> files =
-        scans.stream().map(scan -> scan.part().segments().get(scan.segmentIndex())).toList();
-    Set<Integer> holderIds = files.isEmpty() ? null : new HashSet<>(files.getFirst().replicas());
-    files.forEach(file -> requireNonNull(holderIds).retainAll(file.replicas()));
+      int bucket,
+      List<ScanTask> scans,
+      @Nullable Integer preferredNodeId,
+      ExchangeProtocol.EncodedFragment encoded) {
+    Set<Integer> holderIds = findHolderIds(scans);
     KeyedScan keyed =
         new KeyedScan(
             query.groups(),
             query.selection().conjuncts(),
             tasks.key(),
-            Streams.zip(
-                    scans.stream(),
-                    files.stream(),
-                    (scan, file) -> new SegmentScan(file.id(), scan.chunks(), scan.filter()))
+            scans.stream()
+                .map(scan -> new SegmentScan(getFile(scan).id(), scan.chunks(), scan.filter()))
                 .toList(),
             BucketLayout.computeStartHash(bucket, tasks.bucketCount()),
             BucketLayout.computeStartHash(bucket + 1, tasks.bucketCount()),
@@ -149,10 +163,8 @@ final class KeyedStage extends ConsumerStage {
     return new TaskPlan(
         () -> createRequest(keyed, bucket, encoded),
         ScanTask.sumRows(scans),
-        holderIds == null || holderIds.isEmpty()
-            ? List.of()
-            : List.of(BucketLayout.chooseHomeNode(bucket, holderIds)),
-        holderIds);
+        preferredNodeId == null ? List.copyOf(holderIds) : List.of(preferredNodeId),
+        scans.isEmpty() ? null : holderIds);
   }
 
   private ExchangeProtocol.FragmentTask createRequest(
