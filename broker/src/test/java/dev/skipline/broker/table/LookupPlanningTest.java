@@ -10,6 +10,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
@@ -43,7 +44,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans lookups over 90 days of 80 million rows an hour, with real manifests and no segments. */
 class LookupPlanningTest {
@@ -59,8 +61,10 @@ class LookupPlanningTest {
   private static final Projection.Index INDEX =
       new Projection.Index(1, "by_subscriber", true, List.of(KEY.id()), List.of());
 
-  @Test
-  void watchListPlansOneChunkPerKeyAndDay() {
+  /** Only the key has synopses here, and a learned index needs no others for a time range. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void watchListPlansOneChunkPerKeyAndDay(boolean isLearned) {
     int segmentCount = BUCKET_COUNT * SEGMENTS_PER_BUCKET;
     BucketLayout layout =
         new BucketLayout(
@@ -94,12 +98,28 @@ class LookupPlanningTest {
     Table table =
         new Table(
             new TableSchema(
-                1, "calls", 1, List.of(TIME, KEY), TIME.id(), List.of(), List.of(INDEX), 0),
+                1,
+                "calls",
+                1,
+                List.of(TIME, KEY),
+                TIME.id(),
+                List.of(),
+                isLearned ? List.of() : List.of(INDEX),
+                0),
             Map.of(
                 Projection.BASE_ID,
                 PartSet.EMPTY.replaceParts(List.of(), baseParts),
                 INDEX.id(),
-                PartSet.EMPTY.replaceParts(List.of(), indexParts)));
+                PartSet.EMPTY.replaceParts(List.of(), indexParts)),
+            isLearned
+                ? List.of(
+                    new LearnedProjection(
+                        INDEX,
+                        LearnedProjection.ALL_DAYS,
+                        1,
+                        LearnedProjection.Mode.AUTOMATIC,
+                        null))
+                : List.of());
     TaskCollector storage = new TaskCollector(synopses, new ArrayList<>());
     SplittableRandom random = new SplittableRandom(1);
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
@@ -110,10 +130,17 @@ class LookupPlanningTest {
       random
           .longs(500, 0, KEY_LIMIT)
           .forEach(key -> operands.add(new Expression.Constant(key, DataType.BIGINT)));
+      ExpressionFactory factory = new ExpressionFactory(ZoneOffset.UTC, 0);
+      Expression window =
+          factory.createCall(
+              ">=",
+              List.of(
+                  TIME.toReference(),
+                  new Expression.Constant(isLearned ? 1L : 0L, DataType.TIMESTAMP)));
       TableQuery query =
           new TableQuery(
               table,
-              new ExpressionFactory(ZoneOffset.UTC, 0).createCall("in", operands),
+              factory.createCall("and", List.of(factory.createCall("in", operands), window)),
               new ScanOutput.Rows(List.of(TIME.toReference()), List.of(), ScanOutput.NO_LIMIT));
       storage.tasks.clear();
       long startNanos = threads.getCurrentThreadCpuTime();
@@ -176,6 +203,7 @@ class LookupPlanningTest {
     @Override
     public List<PartSynopses> loadSynopses(
         List<Part> parts, Set<Integer> columnIds, QueryContext context) {
+      assertThat(columnIds).containsOnly(KEY.id());
       return parts.stream().map(part -> synopses.get(part.getId())).toList();
     }
 

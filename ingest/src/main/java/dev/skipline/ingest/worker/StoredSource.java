@@ -7,6 +7,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.formats.CodedColumn;
 import dev.skipline.formats.ColumnLimit;
 import dev.skipline.formats.ColumnSource;
@@ -14,11 +15,13 @@ import dev.skipline.formats.RangedRows;
 import dev.skipline.formats.VectorBuffer;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +52,9 @@ final class StoredSource implements ColumnSource {
     for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
       long[] times = readLongs(segment, chunk, time);
       rowsByChunk[chunk] =
-          Arrays.stream(rowsByChunk[chunk])
-              .filter(
-                  row -> times[row] >= rows.days().minTime() && times[row] <= rows.days().maxTime())
-              .toArray();
+          retainRows(
+              rowsByChunk[chunk],
+              row -> times[row] >= rows.days().minTime() && times[row] <= rows.days().maxTime());
     }
     return createRows(segment, rows.file().byteCount(), rowsByChunk);
   }
@@ -85,17 +87,26 @@ final class StoredSource implements ColumnSource {
 
   private static int[][] selectRows(Segment segment, WriteProtocol.SegmentRows selection) {
     List<Long> loadNumbers = selection.loadNumbers();
-    Set<Long> keptLoads = loadNumbers == null ? null : Set.copyOf(loadNumbers);
+    LongSet keptLoads = loadNumbers == null ? null : new LongOpenHashSet(loadNumbers);
     int[][] rowsByChunk = new int[segment.getChunkCount()][];
     for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
-      IntStream rows = IntStream.range(0, segment.getRowCount(chunk));
+      rowsByChunk[chunk] = Vectors.createSequence(0, segment.getRowCount(chunk));
       if (keptLoads != null) {
         long[] loads = readLoadNumbers(segment, chunk);
-        rows = rows.filter(row -> keptLoads.contains(loads[row]));
+        rowsByChunk[chunk] = retainRows(rowsByChunk[chunk], row -> keptLoads.contains(loads[row]));
       }
-      rowsByChunk[chunk] = rows.toArray();
     }
     return rowsByChunk;
+  }
+
+  /** Overwrites {@code rows}, and returns those that pass. */
+  private static int[] retainRows(int[] rows, IntPredicate isRetained) {
+    int count = 0;
+    for (int row : rows) {
+      rows[count] = row;
+      count += isRetained.test(row) ? 1 : 0;
+    }
+    return IntArrays.trim(rows, count);
   }
 
   static long[] readLoadNumbers(Segment segment, int chunk) {

@@ -1,6 +1,7 @@
 package dev.skipline.planner.access;
 
 import com.google.common.collect.Iterables;
+import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.schema.Column;
@@ -10,11 +11,16 @@ import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -154,15 +160,7 @@ public record PartPruner(
       List<PartRead> reads, IntUnaryOperator resultGroups, QueryStatistics statistics) {
     long startNanos = System.nanoTime();
     observer.recordPruning(reads);
-    Set<Integer> columnIds = new HashSet<>();
-    List<Part> parts = new ArrayList<>(reads.size());
-    ResidualResolver resolver = new ResidualResolver(context.isPruningEnabled());
-    for (PartRead read : reads) {
-      Filters.collectDomainColumns(read.filter(), columnIds);
-      resolver.collectColumns(read.filter(), columnIds);
-      parts.add(read.part());
-    }
-    List<PartSynopses> synopses = synopsisSource.loadSynopses(parts, columnIds, context);
+    List<PartSynopses> synopses = loadSynopses(reads);
     List<ScanTask> tasks = new ArrayList<>();
     if (reads.size() <= PARTS_PER_SLICE) {
       tasks = pruneSlice(reads, synopses, 0, resultGroups, statistics);
@@ -176,6 +174,58 @@ public record PartPruner(
     }
     statistics.addCount(Counter.PLANNING_NANOS, System.nanoTime() - startNanos);
     return tasks;
+  }
+
+  /**
+   * A lookup in a learned index needs only the synopses of its key. The keys are rare, so a chunk
+   * has nearly all values of the other columns, whose synopses would only fill the broker's cache.
+   */
+  private List<PartSynopses> loadSynopses(List<PartRead> reads) {
+    Map<Set<Integer>, IntArrayList> lookupsByKey = new HashMap<>();
+    IntArrayList others = new IntArrayList();
+    Set<Integer> columnIds = new HashSet<>();
+    ResidualResolver resolver = new ResidualResolver(context.isPruningEnabled());
+    IntArrayList group = others;
+    for (int index = 0; index < reads.size(); index++) {
+      PartRead read = reads.get(index);
+      if (index == 0 || !read.hasSameSelection(reads.get(index - 1))) {
+        Integer keyColumnId = findLearnedKey(read);
+        if (keyColumnId != null) {
+          group = lookupsByKey.computeIfAbsent(Set.of(keyColumnId), _ -> new IntArrayList());
+        } else {
+          group = others;
+          Filters.collectDomainColumns(read.filter(), columnIds);
+          resolver.collectColumns(read.filter(), columnIds);
+        }
+      }
+      group.add(index);
+    }
+    PartSynopses[] synopses = new PartSynopses[reads.size()];
+    BiConsumer<Set<Integer>, IntArrayList> loadGroup =
+        (groupColumnIds, indexes) -> {
+          List<Part> parts =
+              indexes.intStream().mapToObj(index -> reads.get(index).part()).toList();
+          List<PartSynopses> loaded = synopsisSource.loadSynopses(parts, groupColumnIds, context);
+          for (int position = 0; position < parts.size(); position++) {
+            synopses[indexes.getInt(position)] = loaded.get(position);
+          }
+        };
+    lookupsByKey.forEach(loadGroup);
+    if (!others.isEmpty()) {
+      loadGroup.accept(columnIds, others);
+    }
+    return Arrays.asList(synopses);
+  }
+
+  /** Returns the ID of the key column if {@code read} seeks a list of keys in a learned index. */
+  private @Nullable Integer findLearnedKey(PartRead read) {
+    int projectionId = read.part().projectionId();
+    if (read.part().buckets() == null || !table.isLearned(projectionId)) {
+      return null;
+    }
+    int keyColumnId = table.getIndex(projectionId).keyColumnIds().getFirst();
+    Domain keys = Filters.findDomain(read.filter(), keyColumnId);
+    return keys != null && HashedKeys.countKeys(keys) >= 0 ? keyColumnId : null;
   }
 
   private List<ScanTask> pruneSlice(

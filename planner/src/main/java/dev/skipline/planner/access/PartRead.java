@@ -18,6 +18,12 @@ public record PartRead(Part part, Filter filter, long expectedRowCount, boolean 
     this(part, filter, part.rowCount(), false);
   }
 
+  /** Whether both read one projection with one filter object, as the days of a window do. */
+  @SuppressWarnings("ReferenceEquality") // Comparing long key lists would cost what this saves.
+  boolean hasSameSelection(PartRead other) {
+    return part.projectionId() == other.part.projectionId() && filter == other.filter;
+  }
+
   public static List<FileId> listIds(List<PartRead> reads) {
     FileId[] ids = new FileId[reads.size()];
     Arrays.setAll(ids, index -> reads.get(index).part.getId());

@@ -90,7 +90,12 @@ final class SegmentPruner {
       Filter filter,
       HashedKeys.@Nullable SegmentKeys keys,
       int resultGroup) {
-    IntFunction<Synopses> chunkColumns = id -> synopses.getColumn(id).chunks();
+    boolean hasOnlyKeySynopses = keys != null && synopses.columns().size() == 1;
+    IntFunction<Synopses> chunkColumns =
+        id ->
+            hasOnlyKeySynopses && !synopses.columns().containsKey(id)
+                ? Synopses.UNKNOWN
+                : synopses.getColumn(id).chunks();
     Manifest manifest = synopses.manifest();
     int first = manifest.getFirstChunk(segment);
     int end = manifest.getFirstChunk(segment + 1);
@@ -100,7 +105,7 @@ final class SegmentPruner {
     if (keys != null && chunkColumns.apply(keys.keyColumnId()) instanceof SynopsisTable keyChunks) {
       candidateChunks.clear();
       keyChunks.searchSortedUnits(keys.keys(), first, end, candidateChunks::add);
-      if (filter instanceof Filter.InDomain
+      if ((filter instanceof Filter.InDomain || hasOnlyKeySynopses)
           && !candidateChunks.isEmpty()
           && candidateChunks.size() <= keyCount) {
         // Synopses can decide no more for rare keys, and a long list has tens of thousands of
