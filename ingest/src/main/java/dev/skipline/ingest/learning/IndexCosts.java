@@ -25,6 +25,8 @@ final class IndexCosts {
   /** The size of a value that exceeds the memory or time limit of a sample. */
   private static final double UNSAMPLED_BYTES = 1 << 16;
 
+  private static final double TEXT_COMPRESSION_RATIO = 0.5;
+
   private IndexCosts() {}
 
   static double estimateBuildNanos(LookupTemplate template) {
@@ -40,7 +42,7 @@ final class IndexCosts {
   /** {@code sample} must have the key and the columns of {@code template}. */
   static double estimateBytes(LookupTemplate template, RowSample sample) {
     return LOCATOR_BYTES
-        + estimateValueBytes(template.key())
+        + estimateValueBytes(template.key(), sample)
             * sample.estimateGroupShare(List.of(template.key()), Timestamps.MICROS_PER_DAY)
         + template.columns().stream().mapToDouble(column -> estimateBytes(column, sample)).sum();
   }
@@ -50,14 +52,21 @@ final class IndexCosts {
     if (!sample.hasValues(column)) {
       return UNSAMPLED_BYTES;
     }
-    double valueBytes = estimateValueBytes(column);
+    double valueBytes = estimateValueBytes(column, sample);
     double valueCount = 1 + sample.estimateGroupCount(List.of(column));
     return Math.min(
-        valueBytes,
+        sample.getValueShare(column) * valueBytes,
         DoubleMath.log2(valueCount) / Byte.SIZE + valueBytes * valueCount / CHUNK_ROW_COUNT);
   }
 
-  private static double estimateValueBytes(ColumnReference column) {
+  /** Returns the size of a value that is not NULL. */
+  private static double estimateValueBytes(ColumnReference column, RowSample sample) {
+    if (column.type().getRepresentation() == Representation.TEXT) {
+      return 1
+          + TEXT_COMPRESSION_RATIO
+              * sample.getRowTextBytes(column)
+              / Math.max(Double.MIN_NORMAL, sample.getValueShare(column));
+    }
     return switch (column.type().kind()) {
       case BOOLEAN, SMALLINT, DATE -> 1.5;
       case INTEGER, REAL, DECIMAL -> 3;

@@ -8,8 +8,10 @@ import com.google.common.base.Suppliers;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.ingest.worker.SegmentSampler;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,8 @@ final class RowSample {
   private final List<Prefix> prefixes = new ArrayList<>();
 
   private final Map<Expression, Double> rowNanosByExpression = new HashMap<>();
+  private final Map<Expression, Integer> nullCounts = new HashMap<>();
+  private final Map<Expression, Long> textBytesByExpression = new HashMap<>();
   private int rowCount;
 
   RowSample(long dayRowCount) {
@@ -91,7 +95,27 @@ final class RowSample {
     groupsByExpression.put(expression, Optional.ofNullable(hashes).map(this::numberGroups));
     if (hashes != null) {
       keySizeCounts.put(expression, countSizes(List.of(expression)));
+      nullCounts.put(
+          expression,
+          (int)
+              Arrays.stream(hashes, 0, rowCount)
+                  .filter(hash -> hash == SegmentSampler.NULL_HASH)
+                  .count());
     }
+  }
+
+  void setTextBytes(Expression expression, long byteCount) {
+    textBytesByExpression.put(expression, byteCount);
+  }
+
+  /** Returns the mean length of the strings of {@code expression}, where NULL counts as 0. */
+  double getRowTextBytes(Expression expression) {
+    return (double) textBytesByExpression.getOrDefault(expression, 0L) / Math.max(1, rowCount);
+  }
+
+  /** Returns the share of the rows in which {@code expression} is not NULL. */
+  double getValueShare(Expression expression) {
+    return 1 - (double) nullCounts.getOrDefault(expression, 0) / Math.max(1, rowCount);
   }
 
   void setRowNanos(Expression expression, double nanos) {
@@ -172,13 +196,17 @@ final class RowSample {
     return Math.min(1, groupCount / bucketRowCount);
   }
 
-  /** Returns the share of the rows that have the same value as the median row, by that share. */
+  /**
+   * Returns the share of the rows that have the same value as the median row, by that share. NULL
+   * is no value, so a sparse identifier is rare.
+   */
   double estimateMedianFrequency(Expression key) {
     int[] counts = requireNonNull(keySizeCounts.get(key));
+    int nullCount = nullCounts.getOrDefault(key, 0);
     int rareRowCount = 0;
     for (int size = 1; size < MAX_GROUP_SIZE; size++) {
-      rareRowCount += size * counts[size];
-      if (2 * rareRowCount >= rowCount) {
+      rareRowCount += size * (size == nullCount ? counts[size] - 1 : counts[size]);
+      if (2 * rareRowCount >= rowCount - nullCount) {
         return (size - 1.0) / Math.max(1, rowCount);
       }
     }

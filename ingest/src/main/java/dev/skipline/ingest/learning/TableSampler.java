@@ -106,6 +106,7 @@ final class TableSampler {
     for (int index = 0; index < valid.size(); index++) {
       sample.addValues(valid.get(index), concatenateHashes(responses, index));
       sample.setRowNanos(valid.get(index), findMedianNanos(responses, index));
+      sample.setTextBytes(valid.get(index), sumTextBytes(responses, index));
     }
     return sample;
   }
@@ -120,6 +121,10 @@ final class TableSampler {
     return Quantiles.median()
         .compute(
             responses.stream().map(response -> response.hashes().get(index).rowNanos()).toList());
+  }
+
+  private static long sumTextBytes(List<SegmentSampler.Response> responses, int index) {
+    return responses.stream().mapToLong(response -> response.hashes().get(index).textBytes()).sum();
   }
 
   private static int @Nullable [] concatenateHashes(

@@ -12,6 +12,7 @@ import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
@@ -43,6 +44,8 @@ public final class SegmentSampler {
 
   private static final long MAX_ROW_NANOS = 20_000;
 
+  public static final int NULL_HASH = Integer.MIN_VALUE;
+
   static final long MEMORY_BYTES = 32 << 20;
 
   /** The same segment and probability always select the same rows. */
@@ -53,8 +56,9 @@ public final class SegmentSampler {
    *
    * @param values a hash per selected row; null if it raised an error or exceeded its CPU limit
    * @param rowNanos the time per row that it took in the median block, which pauses do not change
+   * @param textBytes the total length of its strings
    */
-  public record Hashes(int @Nullable [] values, double rowNanos) {}
+  public record Hashes(int @Nullable [] values, double rowNanos, long textBytes) {}
 
   /** The hashes of each expression. */
   public record Response(List<Hashes> hashes) {}
@@ -96,6 +100,7 @@ public final class SegmentSampler {
 
   private static Hashes hashValues(Segment segment, int[][] rowsByChunk, Expression expression) {
     IntArrayList hashes = new IntArrayList();
+    long textBytes = 0;
     DoubleArrayList blockNanos = new DoubleArrayList();
     Cancellation cancellation = new Cancellation();
     CpuLimit limit =
@@ -125,6 +130,8 @@ public final class SegmentSampler {
                               () -> evaluateBlock(evaluator, columns, rows, blockNanos))));
           for (int row = 0; row < rows.length; row++) {
             hashes.add(hashValue(values.getValue(row)));
+            textBytes +=
+                values instanceof TextVector text && !text.isNull(row) ? text.getLength(row) : 0;
           }
         }
       }
@@ -134,10 +141,12 @@ public final class SegmentSampler {
           && failure.getState() != SqlState.OUT_OF_MEMORY) {
         throw failure;
       }
-      return new Hashes(null, 0);
+      return new Hashes(null, 0, 0);
     }
     return new Hashes(
-        hashes.toIntArray(), blockNanos.isEmpty() ? 0 : Quantiles.median().compute(blockNanos));
+        hashes.toIntArray(),
+        blockNanos.isEmpty() ? 0 : Quantiles.median().compute(blockNanos),
+        textBytes);
   }
 
   /** Adds the time per row to {@code blockNanos}, without that of decoding. */
@@ -156,6 +165,6 @@ public final class SegmentSampler {
 
   private static int hashValue(@Nullable Object value) {
     long bits = value instanceof Long number ? number : Objects.hashCode(value);
-    return value == null ? Integer.MIN_VALUE : (int) HashCommon.murmurHash3(bits);
+    return value == null ? NULL_HASH : (int) HashCommon.murmurHash3(bits);
   }
 }

@@ -11,6 +11,7 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Timestamps;
+import dev.skipline.ingest.worker.SegmentSampler;
 import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.Template;
@@ -39,6 +40,8 @@ class IndexSelectorTest {
   private static final ColumnReference DEVICE = new ColumnReference(5, DataType.BIGINT);
   private static final ColumnReference AMOUNT = new ColumnReference(6, DataType.BIGINT);
   private static final ColumnReference NOTE = new ColumnReference(7, DataType.TEXT);
+  private static final ColumnReference SESSION = new ColumnReference(8, DataType.BIGINT);
+  private static final ColumnReference PAYLOAD = new ColumnReference(9, DataType.TEXT);
 
   private final List<TemplateUsage> usages = new ArrayList<>();
   private Table table = createTable();
@@ -50,7 +53,7 @@ class IndexSelectorTest {
     List<Column> columns = new ArrayList<>();
     columns.add(new Column(1, "ts", DataType.TIMESTAMP));
     columns.add(new Column(2, "tower", DataType.INTEGER));
-    Stream.of(KIND, ACCOUNT, DEVICE, AMOUNT, NOTE)
+    Stream.of(KIND, ACCOUNT, DEVICE, AMOUNT, NOTE, SESSION, PAYLOAD)
         .forEach(column ->
             columns.add(new Column(column.column(), "c" + column.column(), column.type())));
     return new Table(
@@ -79,7 +82,10 @@ class IndexSelectorTest {
             .toList());
   }
 
-  /** {@link #KIND} has 10 values, and the other columns are unique. */
+  /**
+   * {@link #KIND} has 10 values. The others are unique, but three in four of {@link #SESSION} are
+   * NULL.
+   */
   private static RowSample createSample(Collection<Expression> expressions) {
     RowSample sample = new RowSample(DAY_ROW_COUNT);
     for (Expression expression : expressions) {
@@ -88,7 +94,11 @@ class IndexSelectorTest {
           new Random(((ColumnReference) expression).column())
               .ints(
                   RowSample.MAX_ROW_COUNT / 8, 0, expression.equals(KIND) ? 10 : Integer.MAX_VALUE)
+              .map(hash ->
+                  expression.equals(SESSION) && hash % 4 != 0 ? SegmentSampler.NULL_HASH : hash)
               .toArray());
+      sample.setTextBytes(
+          expression, (expression.equals(PAYLOAD) ? 500L : 10L) * RowSample.MAX_ROW_COUNT / 8);
     }
     return sample;
   }
@@ -136,6 +146,20 @@ class IndexSelectorTest {
     addQueries(100, 1000, createTemplate(ACCOUNT));
     addQueries(100, 0.6, createTemplate(DEVICE));
     assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT));
+  }
+
+  @Test
+  void keyThatIsMostlyNullGetsAnIndex() {
+    addQueries(100, 1000, createTemplate(SESSION));
+    assertThat(selectTemplates()).containsExactly(createTemplate(SESSION));
+  }
+
+  @Test
+  void longTextIsNotIncluded() {
+    addQueries(100, 1000, createTemplate(ACCOUNT));
+    addQueries(100, 300, createTemplate(ACCOUNT, NOTE));
+    addQueries(100, 300, createTemplate(ACCOUNT, PAYLOAD));
+    assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT, NOTE));
   }
 
   @Test

@@ -39,6 +39,9 @@ final class LookupCosts {
   /** What a request costs its node and the broker beyond the scan, which alone is reported. */
   private static final double REQUEST_NANOS = 400_000;
 
+  /** The least that a planned row of a refused or cancelled lookup would have cost. */
+  private static final double ABORTED_ROW_NANOS = 0.1;
+
   private static final double INDEX_PART_NANOS = 20_000;
 
   /** The cost of a base page with a hit, and of each column that is read from it. */
@@ -104,7 +107,9 @@ final class LookupCosts {
     if (keyCounts.isEmpty() && indexScans.isEmpty()) {
       return WorkloadLog.Report.EMPTY;
     }
-    double totalNanos = totals.cpuNanos() + REQUEST_NANOS * Math.max(0, totals.nodeCount() - 1);
+    double totalNanos =
+        Math.max(totals.cpuNanos(), ABORTED_ROW_NANOS * totals.abortedRowCount())
+            + REQUEST_NANOS * Math.max(0, totals.nodeCount() - 1);
     double baseNanos = Math.max(0, totalNanos - INDEX_PART_NANOS * indexScans.size());
     List<Scan> fetches = Stream.concat(searches.stream(), locatorScans.stream()).toList();
     double unindexedNanos = baseNanos * sumRows(searches) / (1 + sumRows(fetches));
