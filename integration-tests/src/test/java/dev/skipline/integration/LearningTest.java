@@ -411,6 +411,38 @@ class LearningTest {
   }
 
   @Test
+  void indexOnASparseTextKeyOmitsItsNulls() throws Exception {
+    // One day has no key at all, and three in four rows of the others have none.
+    executeSql(connection, "ALTER TABLE events ADD session text");
+    executeSql(
+        connection,
+        "INSERT INTO events SELECT ts, site, kind, plan, account, amount, device, CASE WHEN ts >= '%s' AND amount %% 2 = 0 THEN 's' || account END FROM events"
+            .formatted(firstDay.plusDays(1)));
+    String lookupSql = "SELECT ts, site FROM events WHERE session = 's100%d'";
+    waitUntil(
+        "the index covers every day",
+        () -> {
+          explainQuery(lookupSql.formatted(1));
+          return queryRows(connection, "EXPLAIN " + lookupSql.formatted(1) + " AND ts IS NOT NULL")
+              .stream()
+              .noneMatch(line -> line.contains("Base scan"));
+        });
+    assertThat(
+            cluster.queryRows(
+                "SELECT row_count < %d FROM system.learned_projections WHERE definition = '(session)'"
+                    .formatted(ROW_COUNT / 2)))
+        .containsExactly("t");
+    verifyQueries(
+        List.of(
+            lookupSql,
+            "SELECT count(*), max(ts) FROM events WHERE session = 's100%d' OR session IS NULL",
+            "SELECT count(*), max(ts) FROM events WHERE session IS DISTINCT FROM 's100%d'",
+            "SELECT count(*), max(ts) FROM events WHERE session IS NULL AND site <> %d",
+            "SELECT count(*), max(ts) FROM events WHERE session > 's%d'",
+            "SELECT session, count(*) FROM events WHERE site <> %d GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3"));
+  }
+
+  @Test
   void buildErrorBansTheRollupAndFailsNoLoadOrQuery() throws Exception {
     List<String> templates =
         List.of("SELECT kind, sum(1000 / (amount + 1)) FROM events WHERE site = %d GROUP BY 1");

@@ -166,13 +166,7 @@ public final class LearningReader {
         projections.stream()
             .map(learned ->
                 learned.projection() instanceof Projection.Index index
-                    ? learned.withProjection(
-                        new Projection.Index(
-                            index.id(),
-                            index.name(),
-                            index.ready(),
-                            index.keyColumnIds(),
-                            List.of()))
+                    ? learned.withProjection(index.withoutIncludedColumns())
                     : learned)
             .toList();
     if (locators.equals(projections)) {

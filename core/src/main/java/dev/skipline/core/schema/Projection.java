@@ -34,7 +34,13 @@ public sealed interface Projection {
   default Projection copyWith(int newId, String newName, boolean isReady) {
     return switch (this) {
       case Index index ->
-          new Index(newId, newName, isReady, index.keyColumnIds(), index.includedColumnIds());
+          new Index(
+              newId,
+              newName,
+              isReady,
+              index.keyColumnIds(),
+              index.includedColumnIds(),
+              index.omitsNullKeys());
       case Rollup rollup ->
           new Rollup(
               newId,
@@ -52,6 +58,9 @@ public sealed interface Projection {
   /**
    * A thin copy sorted by {@code keyColumnIds}, then time. It stores the keys, the time column, the
    * cluster columns, the included columns and the load number under their table column IDs.
+   *
+   * @param omitsNullKeys true if it may lack the rows whose first key is NULL, as only a learned
+   *     one can; otherwise null, which older releases accept
    */
   @Tag(1)
   record Index(
@@ -59,8 +68,27 @@ public sealed interface Projection {
       String name,
       boolean ready,
       List<Integer> keyColumnIds,
-      List<Integer> includedColumnIds)
+      List<Integer> includedColumnIds,
+      @Nullable Boolean omitsNullKeys)
       implements Projection {
+    public Index(
+        int id,
+        String name,
+        boolean ready,
+        List<Integer> keyColumnIds,
+        List<Integer> includedColumnIds) {
+      this(id, name, ready, keyColumnIds, includedColumnIds, null);
+    }
+
+    public boolean storesAllRows() {
+      return omitsNullKeys == null;
+    }
+
+    /** Returns the index as a reader sees it who ignores its included columns. */
+    public Index withoutIncludedColumns() {
+      return new Index(id, name, ready, keyColumnIds, List.of(), omitsNullKeys);
+    }
+
     @Override
     public Set<Integer> collectColumnIds() {
       return Sets.union(Set.copyOf(keyColumnIds), Set.copyOf(includedColumnIds));

@@ -27,6 +27,9 @@ final class IndexCosts {
 
   private static final double TEXT_COMPRESSION_RATIO = 0.5;
 
+  /** Finding the rows that have a key costs about as much as indexing this share of them. */
+  private static final double MIN_ROW_SHARE = 0.1;
+
   private IndexCosts() {}
 
   static double estimateBuildNanos(LookupTemplate template) {
@@ -35,16 +38,27 @@ final class IndexCosts {
         + template.columns().stream().mapToDouble(IndexCosts::estimateBuildNanos).sum();
   }
 
+  /** Returns the rows of the index per base row. */
+  static double estimateRowShare(LookupTemplate template, RowSample sample) {
+    return template.omitsNullKeys()
+        ? Math.max(MIN_ROW_SHARE, sample.getValueShare(template.key()))
+        : 1;
+  }
+
   private static double estimateBuildNanos(ColumnReference column) {
     return column.type().getRepresentation() == Representation.TEXT ? TEXT_NANOS : NUMBER_NANOS;
   }
 
   /** {@code sample} must have the key and the columns of {@code template}. */
   static double estimateBytes(LookupTemplate template, RowSample sample) {
-    return LOCATOR_BYTES
+    double rowBytes =
+        LOCATOR_BYTES
+            + template.columns().stream()
+                .mapToDouble(column -> estimateBytes(column, sample))
+                .sum();
+    return estimateRowShare(template, sample) * rowBytes
         + estimateValueBytes(template.key(), sample)
-            * sample.estimateGroupShare(List.of(template.key()), Timestamps.MICROS_PER_DAY)
-        + template.columns().stream().mapToDouble(column -> estimateBytes(column, sample)).sum();
+            * sample.estimateGroupShare(List.of(template.key()), Timestamps.MICROS_PER_DAY);
   }
 
   /** Returns the smaller of the sizes with and without a dictionary. */

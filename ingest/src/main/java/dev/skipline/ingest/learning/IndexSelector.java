@@ -222,7 +222,8 @@ record IndexSelector(
         demand.computeSavings(index.template()),
         new Appraiser.RowCosts(
             estimateRowBytes(index.template()),
-            IndexCosts.estimateBuildNanos(index.template()),
+            IndexCosts.estimateBuildNanos(index.template())
+                * IndexCosts.estimateRowShare(index.template(), sampleColumns(index.template())),
             demand.getBaseRowNanos()));
   }
 

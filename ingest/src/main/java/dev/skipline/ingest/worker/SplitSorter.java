@@ -51,6 +51,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one SORT request: decodes a split and writes a sorted {@link Run} per projection. */
 final class SplitSorter {
@@ -126,12 +127,13 @@ final class SplitSorter {
                   segment,
                   () -> {
                     sortRanges(
-                        selectsTimes(rows)
-                            ? StoredSource.openTimeRange(
-                                segment,
-                                rows,
-                                schema.getColumn(requireNonNull(schema.timeColumnId())))
-                            : StoredSource.openRows(segment, rows),
+                        StoredSource.openRows(
+                            segment,
+                            rows,
+                            selectsTimes(rows)
+                                ? schema.getColumn(requireNonNull(schema.timeColumnId()))
+                                : null,
+                            findRequiredKey(rows)),
                         source -> sortSegment(rows, new CachingSource(source)));
                     return Empty.INSTANCE;
                   });
@@ -139,6 +141,19 @@ final class SplitSorter {
       }
     }
     return new SortResult(rowCount, runs, findings);
+  }
+
+  /** Returns the key of the only target, if that omits the base rows in which it is NULL. */
+  private @Nullable Column findRequiredKey(SegmentRows rows) {
+    for (Projection projection : schema.projections()) {
+      if (rows.projectionId() == Projection.BASE_ID
+          && request.projectionIds().equals(List.of(projection.id()))
+          && projection instanceof Projection.Index index
+          && !index.storesAllRows()) {
+        return schema.getColumn(index.keyColumnIds().getFirst());
+      }
+    }
+    return null;
   }
 
   private static boolean selectsTimes(SegmentRows rows) {

@@ -41,22 +41,44 @@ final class StoredSource implements ColumnSource {
     this.limits = limits;
   }
 
-  /** Returns the rows of {@code segment} that {@code rows} selects. */
-  static RangedRows openRows(Segment segment, WriteProtocol.SegmentRows rows) {
-    return createRows(segment, rows.file().byteCount(), selectRows(segment, rows));
-  }
-
-  /** Returns the rows of a segment that {@code rows} selects by load and by time. */
-  static RangedRows openTimeRange(Segment segment, WriteProtocol.SegmentRows rows, Column time) {
+  /**
+   * Returns the rows of {@code segment} that {@code rows} selects by load.
+   *
+   * @param time the time column, if {@code rows} also selects by time
+   * @param requiredKey a column whose NULLs exclude their rows
+   */
+  static RangedRows openRows(
+      Segment segment,
+      WriteProtocol.SegmentRows rows,
+      @Nullable Column time,
+      @Nullable Column requiredKey) {
     int[][] rowsByChunk = selectRows(segment, rows);
-    for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
+    for (int chunk = 0; time != null && chunk < rowsByChunk.length; chunk++) {
       long[] times = readLongs(segment, chunk, time);
       rowsByChunk[chunk] =
           retainRows(
               rowsByChunk[chunk],
               row -> times[row] >= rows.days().minTime() && times[row] <= rows.days().maxTime());
     }
+    if (requiredKey != null) {
+      removeNullKeys(segment, requiredKey, rowsByChunk);
+    }
     return createRows(segment, rows.file().byteCount(), rowsByChunk);
+  }
+
+  /** Keeps the first row in any case, since only a part can record that a load is covered. */
+  private static void removeNullKeys(Segment segment, Column key, int[][] rowsByChunk) {
+    boolean hasRow = false;
+    for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
+      int[] rows = rowsByChunk[chunk];
+      ColumnChunk keys = segment.openColumn(chunk, key.id(), key.type());
+      if (rows.length > 0 && keys.getNullCount() > 0) {
+        Vector values = keys.readVector(0, segment.getRowCount(chunk));
+        int keptRow = hasRow ? -1 : rows[0];
+        rowsByChunk[chunk] = retainRows(rows, row -> row == keptRow || !values.isNull(row));
+      }
+      hasRow |= rows.length > 0;
+    }
   }
 
   private static RangedRows createRows(Segment segment, long fileBytes, int[][] rowsByChunk) {

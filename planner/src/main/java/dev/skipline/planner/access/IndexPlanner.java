@@ -92,8 +92,9 @@ final class IndexPlanner {
     List<IndexPlan> candidates = new ArrayList<>();
     for (int keyColumnId :
         indexes.stream().map(index -> index.keyColumnIds().getFirst()).distinct().toList()) {
-      if (Filters.findDomain(filter, keyColumnId) != null) {
-        for (Projection.Index index : selectIndexes(keyColumnId)) {
+      Domain keys = Filters.findDomain(filter, keyColumnId);
+      if (keys != null) {
+        for (Projection.Index index : selectIndexes(keyColumnId, keys.includesNull())) {
           // A residual is left out: it may raise an error on rows that another conjunct excludes.
           Filter applicable =
               Filters.retainDomains(
@@ -123,7 +124,7 @@ final class IndexPlanner {
    * Returns the best index with rows of {@link #baseReads} for each list of keys that begins with a
    * column: a covering one, then a declared one, then the narrowest, then the newest.
    */
-  private Collection<Projection.Index> selectIndexes(int keyColumnId) {
+  private Collection<Projection.Index> selectIndexes(int keyColumnId, boolean seeksNull) {
     Comparator<Projection.Index> order =
         Comparator.<Projection.Index, Boolean>comparing(index -> !coversQuery(index))
             .thenComparing(index -> table.isLearned(index.id()))
@@ -132,6 +133,7 @@ final class IndexPlanner {
     Map<List<Integer>, Projection.Index> best = new LinkedHashMap<>();
     for (Projection.Index index : indexes) {
       if (index.keyColumnIds().getFirst() == keyColumnId
+          && (!seeksNull || index.storesAllRows())
           && (!table.isLearned(index.id())
               || LoadCoverage.of(table, index.id()).coversAnyRow(baseReads))) {
         best.merge(index.keyColumnIds(), index, BinaryOperator.minBy(order));

@@ -88,6 +88,7 @@ public record KeyedPlan(
     for (Projection.Index index : table.listIndexes()) {
       ColumnReference key = table.schema().getColumn(index.keyColumnIds().getFirst()).toReference();
       if (keys.contains(key)
+          && index.storesAllRows()
           && table.schema().collectStoredColumnIds(index).containsAll(columnIds)) {
         candidates.add(divideRows(index, key, pruner, filter, plan));
       }

@@ -5,6 +5,7 @@ import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.Representation;
 import dev.skipline.sql.Identifiers;
 import java.util.Comparator;
 import java.util.List;
@@ -49,7 +50,13 @@ public record LookupTemplate(long tableId, ColumnReference key, List<ColumnRefer
         "",
         false,
         List.of(key.column()),
-        columns.stream().map(ColumnReference::column).toList());
+        columns.stream().map(ColumnReference::column).toList(),
+        omitsNullKeys() ? Boolean.TRUE : null);
+  }
+
+  /** No lookup seeks NULL, but an index on an integer also serves groupings of all rows. */
+  public boolean omitsNullKeys() {
+    return key.type().getRepresentation() != Representation.LONG;
   }
 
   /** Returns the template with the columns of both. */

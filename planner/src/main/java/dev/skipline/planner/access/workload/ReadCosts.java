@@ -99,7 +99,8 @@ final class ReadCosts {
 
   private Scan describeRead(PartRead read) {
     Part part = read.part();
-    boolean isRollup = table.findProjection(part.projectionId()) instanceof Projection.Rollup;
+    Projection projection = table.findProjection(part.projectionId());
+    boolean isRollup = projection instanceof Projection.Rollup;
     LongDomain times = LongDomain.EMPTY;
     double rowCount = (double) part.rowCount();
     if (part.day() != Part.NO_DAY && window.timeColumn() != null) {
@@ -109,13 +110,13 @@ final class ReadCosts {
       times = partTimes.intersect(requireNonNullElse(filtered, window.times()));
       rowCount *= times.measureLength() / partTimes.measureLength();
     }
-    if (isRollup) {
-      double rowsPerGroup =
+    double weight = (isRollup ? ROLLUP_ROW_WEIGHT : isBase(part) ? 1 : INDEX_ROW_WEIGHT) * rowCount;
+    if (isRollup || (projection instanceof Projection.Index index && !index.storesAllRows())) {
+      rowCount *=
           (double) table.getParts(Projection.BASE_ID).countDayRows(part.day())
               / (double) table.getParts(part.projectionId()).countDayRows(part.day());
-      return new Scan(read, times, rowsPerGroup * rowCount, ROLLUP_ROW_WEIGHT * rowCount);
     }
-    return new Scan(read, times, rowCount, isBase(part) ? rowCount : INDEX_ROW_WEIGHT * rowCount);
+    return new Scan(read, times, rowCount, weight);
   }
 
   private static boolean isBase(Part part) {
