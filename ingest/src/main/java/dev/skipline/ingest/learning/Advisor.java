@@ -286,18 +286,14 @@ final class Advisor {
       Function<Collection<Expression>, RowSample> sampleExpressions =
           expressions -> sampler.sampleExpressions(state, table, expressions);
       List<WorkloadLog.TemplateUsage> usages = log.createReport().listUsages(table.schema());
+      RollupSelector.Capacity capacity = computeCapacity(footprints, budgetBytes);
       RollupSelector.Selection rollups =
-          RollupSelector.selectRollups(
-              table,
-              appraiser,
-              sampleExpressions,
-              usages,
-              computeCapacity(footprints, budgetBytes));
+          RollupSelector.selectRollups(table, appraiser, sampleExpressions, usages, capacity);
       List<Candidate> candidates = new ArrayList<>(rollups.candidates());
       candidates.addAll(
           new IndexSelector(
                   table,
-                  appraiser,
+                  appraiser.withMaxBytes(capacity.byteCount()),
                   sampleExpressions,
                   budgetBytes,
                   benefits::getSavedNanos,

@@ -44,6 +44,17 @@ record Appraiser(
     return new Appraiser(rowCounts, thresholdNanos, maxBytes, isRejected, byteNanos, share);
   }
 
+  /** Returns an appraiser whose candidates also take at most {@code byteCount}. */
+  Appraiser withMaxBytes(double byteCount) {
+    return new Appraiser(
+        rowCounts,
+        thresholdNanos,
+        Math.min(maxBytes, byteCount),
+        isRejected,
+        byteNanos,
+        repaidShare);
+  }
+
   /** Returns the saving that justifies a projection. */
   double computePrice(double buildNanos, double byteCount) {
     return repaidShare * buildNanos + byteNanos * byteCount;

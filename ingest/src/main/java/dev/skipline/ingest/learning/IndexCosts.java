@@ -54,11 +54,21 @@ final class IndexCosts {
     double rowBytes =
         LOCATOR_BYTES
             + template.columns().stream()
-                .mapToDouble(column -> estimateBytes(column, sample))
+                .mapToDouble(column ->
+                    estimateRunShare(template.key(), column, sample)
+                        * estimateBytes(column, sample))
                 .sum();
     return estimateRowShare(template, sample) * rowBytes
         + estimateValueBytes(template.key(), sample)
             * sample.estimateGroupShare(List.of(template.key()), Timestamps.MICROS_PER_DAY);
+  }
+
+  /** A column that follows from the key is stored once for each run of a key's rows. */
+  private static double estimateRunShare(
+      ColumnReference key, ColumnReference column, RowSample sample) {
+    return sample.hasValues(column) && sample.determinesValue(key, column)
+        ? sample.estimateGroupShare(List.of(key), Timestamps.MICROS_PER_DAY)
+        : 1;
   }
 
   /** Returns the smaller of the sizes with and without a dictionary. */

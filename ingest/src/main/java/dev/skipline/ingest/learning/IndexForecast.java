@@ -7,18 +7,18 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Predicts how many times its logged saving an index will save within a half-life. An index costs a
- * thousand lookups or more, but their rate is known after far fewer. See
+ * Predicts how many times its logged saving an index will save within a few half-lives. An index
+ * costs a thousand lookups or more, but their rate is known after far fewer. See
  * journal/learned-indexes.md.
  */
 final class IndexForecast {
   /**
    * Bounds what the builds for a burst of lookups that never recurs cost, relative to the burst.
    */
-  private static final double MAX_FACTOR = 16;
+  private static final double MAX_FACTOR = 32;
 
-  /** Fewer lookups predict no more than as many again. */
-  private static final double MIN_QUERY_COUNT = 4;
+  /** The keys that applications look up seldom change. */
+  private static final double HALF_LIFE_COUNT = 4;
 
   private final LongSupplier clock;
 
@@ -34,7 +34,7 @@ final class IndexForecast {
     long nowNanos = clock.getAsLong();
     double ageMillis = 1 + (nowNanos - startNanos.get(index, _ -> nowNanos)) / 1e6;
     return Math.clamp(
-        Math.min(Math.sqrt(queryCount / MIN_QUERY_COUNT), halfLifeMillis / ageMillis),
+        Math.min(Math.sqrt(queryCount), HALF_LIFE_COUNT * halfLifeMillis / ageMillis),
         1,
         MAX_FACTOR);
   }

@@ -4,6 +4,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.planner.access.LookupPolicy;
+import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
 import dev.skipline.storage.part.Table;
@@ -19,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +44,14 @@ record IndexSelector(
   /** A more frequent key has a hit in most pages. */
   private static final double MAX_KEY_FREQUENCY = 0.25 / LookupPolicy.ROWS_PER_HIT;
 
-  /** Included columns get only what other indexes leave of this share of the budget. */
+  /** The indexes of a table are planned for this share of its budget. */
   private static final double BUDGET_SHARE = 0.75;
 
-  /** A byte of them must save this share of the cost of all lookups per byte of the budget. */
-  private static final double MIN_DENSITY_SHARE = 1.0 / 16;
+  /** A byte must save this share of the cost of all lookups per byte of the budget. */
+  private static final double MIN_DENSITY_SHARE = 1.0 / 64;
+
+  /** The first item that does not fit must not pass the price that it sets by a rounding error. */
+  private static final double PRICE_MARGIN = 1.001;
 
   /**
    * The options of a key are compared at this many times their savings so far. The cheapest is
@@ -54,10 +59,26 @@ record IndexSelector(
    */
   private static final double LOOKAHEAD_FACTOR = 4;
 
-  /** An index, with what it saves and takes beyond the previous step of its key. */
-  private record Step(LookupTemplate template, double savedNanos, double byteCount) {
+  /** A share of the budget, and what it saves. */
+  private record Item(double savedNanos, double byteCount) {
     double getDensity() {
       return savedNanos / (1 + byteCount);
+    }
+  }
+
+  /**
+   * An index, with what it saves and takes in each age class beyond the previous step of its key.
+   */
+  private record Step(LookupTemplate template, List<Item> classItems) {
+    /** Returns the density of the best number of newest days. */
+    double getDensity() {
+      Item sum = new Item(0, 0);
+      double density = 0;
+      for (Item item : classItems) {
+        sum = new Item(sum.savedNanos + item.savedNanos, sum.byteCount + item.byteCount);
+        density = Math.max(density, sum.getDensity());
+      }
+      return density;
     }
   }
 
@@ -104,11 +125,10 @@ record IndexSelector(
     LookupTemplate template = demand.findWidestIndex().template();
     RowSample sample =
         sampleColumns(demand.listTemplates().stream().reduce(template, LookupTemplate::addColumns));
-    long rowCount = appraiser.rowCounts().countRows(0, demand.countTypicalClasses());
     List<Step> steps = new ArrayList<>();
     while (true) {
       LookupTemplate narrower = template;
-      double narrowerNanos = demand.sumSavings(narrower);
+      double[] narrowerNanos = demand.computeSavings(narrower);
       double narrowerBytes = IndexCosts.estimateBytes(narrower, sample);
       Step best =
           demand.listTemplates().stream()
@@ -117,8 +137,10 @@ record IndexSelector(
               .map(wider ->
                   new Step(
                       wider,
-                      demand.sumSavings(wider) - narrowerNanos,
-                      rowCount * (IndexCosts.estimateBytes(wider, sample) - narrowerBytes)))
+                      listClassItems(
+                          demand.computeSavings(wider),
+                          narrowerNanos,
+                          IndexCosts.estimateBytes(wider, sample) - narrowerBytes)))
               .max(Comparator.comparingDouble(Step::getDensity))
               .orElse(null);
       if (best == null
@@ -132,12 +154,23 @@ record IndexSelector(
     }
   }
 
+  /** Returns an item per age class, for {@code rowBytes} that save the difference of the arrays. */
+  private List<Item> listClassItems(double[] savedNanos, double[] otherNanos, double rowBytes) {
+    return IntStream.range(0, AgeClasses.COUNT)
+        .mapToObj(ageClass ->
+            new Item(
+                savedNanos[ageClass] - otherNanos[ageClass],
+                rowBytes * appraiser.rowCounts().countRows(ageClass, ageClass + 1)))
+        .toList();
+  }
+
   /**
-   * Returns the saving that a byte of included columns must bring: that of the first item that does
-   * not fit, if existing indexes, new locators and {@code widenings} fill the budget by density.
+   * Returns the saving that a byte must bring: that of the first item that does not fit, if
+   * existing indexes, their other days, new locators and {@code widenings} fill the budget by
+   * density.
    */
   private double computeBytePrice(Map<LookupDemand, List<Step>> widenings) {
-    List<Step> items = new ArrayList<>();
+    List<Item> items = new ArrayList<>();
     double totalNanos = 0;
     for (Footprint footprint : Footprint.listFootprints(table, appraiser.rowCounts())) {
       if (footprint.learned().projection() instanceof Projection.Index index
@@ -145,30 +178,26 @@ record IndexSelector(
         LookupTemplate template = LookupTemplate.of(table.schema(), index);
         double savedNanos = getSavedNanos.applyAsDouble(footprint.learned());
         totalNanos += savedNanos;
-        items.add(
-            new Step(
-                template, savedNanos, footprint.expectedRowCount() * estimateRowBytes(template)));
+        items.add(new Item(savedNanos, footprint.expectedRowCount() * estimateRowBytes(template)));
       }
     }
     for (LookupDemand demand : widenings.keySet()) {
       totalNanos += demand.sumLoggedNanos();
-      if (demand.indexes.isEmpty()) {
-        items.add(
-            new Step(
-                demand.locator,
-                demand.sumSavings(demand.locator),
-                appraiser.rowCounts().countRows(0, demand.countTypicalClasses())
-                    * estimateRowBytes(demand.locator)));
-      }
+      LookupTemplate widest = demand.findWidestIndex().template();
+      items.addAll(
+          listClassItems(
+              demand.computeSavings(widest),
+              new double[AgeClasses.COUNT],
+              estimateRowBytes(widest)));
     }
-    widenings.values().forEach(items::addAll);
-    items.sort(Comparator.comparingDouble(Step::getDensity).reversed());
+    widenings.values().forEach(steps -> steps.forEach(step -> items.addAll(step.classItems)));
+    items.sort(Comparator.comparingDouble(Item::getDensity).reversed());
     double minDensity = MIN_DENSITY_SHARE * totalNanos / (1 + budgetBytes);
     double freeBytes = BUDGET_SHARE * budgetBytes;
-    for (Step item : items) {
+    for (Item item : items) {
       freeBytes -= item.byteCount;
       if (freeBytes < 0) {
-        return Math.max(minDensity, item.getDensity());
+        return Math.max(minDensity, PRICE_MARGIN * item.getDensity());
       }
     }
     return minDensity;
@@ -198,20 +227,24 @@ record IndexSelector(
       }
     }
     double repaidShare = 1 / forecast.applyAsDouble(widened, demand.countQueries());
-    Appraiser later = appraiser.withRepaidShare(repaidShare / LOOKAHEAD_FACTOR);
+    Appraiser priced = appraiser.withPrices(byteNanos, 0);
+    Appraiser later = priced.withRepaidShare(repaidShare / LOOKAHEAD_FACTOR);
     LookupDemand.Index best = null;
-    double bestNanos = Double.NEGATIVE_INFINITY;
+    double bestNanos = 0;
+    double bestBytes = 0;
     for (LookupDemand.Index option : options) {
       Candidate candidate = appraiseIndex(later, demand, option);
-      if (candidate != null
-          && later.computeSurplus(candidate) - byteNanos * candidate.byteCount() > bestNanos) {
+      if (candidate != null && later.computeSurplus(candidate) > bestNanos) {
         best = option;
-        bestNanos = later.computeSurplus(candidate) - byteNanos * candidate.byteCount();
+        bestNanos = later.computeSurplus(candidate);
+        bestBytes = candidate.byteCount();
       }
     }
+    // The price of bytes has chosen the days. Adding it to that of the build would only delay them.
     return best == null
         ? null
-        : appraiseIndex(appraiser.withRepaidShare(repaidShare), demand, best);
+        : appraiseIndex(
+            appraiser.withRepaidShare(repaidShare).withMaxBytes(bestBytes), demand, best);
   }
 
   private @Nullable Candidate appraiseIndex(

@@ -20,9 +20,6 @@ final class LookupDemand {
 
   private static final int MAX_TEMPLATE_COUNT = 48;
 
-  /** The size of an index is judged for the days that have this share of its lookups' cost. */
-  private static final double TYPICAL_COST_SHARE = 0.9;
-
   /**
    * An index on the key.
    *
@@ -133,22 +130,5 @@ final class LookupDemand {
       }
     }
     return savings;
-  }
-
-  double sumSavings(LookupTemplate template) {
-    return Arrays.stream(computeSavings(template)).sum();
-  }
-
-  /** Returns the number of newest age classes that nearly all lookups read. */
-  int countTypicalClasses() {
-    double missingNanos = TYPICAL_COST_SHARE * sumLoggedNanos();
-    int count = 0;
-    do {
-      for (TemplateUsage usage : usages) {
-        missingNanos -= usage.dayNanos()[count];
-      }
-      count++;
-    } while (missingNanos > 0 && count < AgeClasses.COUNT);
-    return count;
   }
 }

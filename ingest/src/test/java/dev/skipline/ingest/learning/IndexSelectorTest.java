@@ -167,7 +167,7 @@ class IndexSelectorTest {
     addQueries(8, 2, createTemplate(ACCOUNT));
     addQueries(400, 2, createTemplate(DEVICE));
     assertThat(selectTemplates()).containsExactly(createTemplate(DEVICE));
-    nowNanos += TimeUnit.HOURS.toNanos(1);
+    nowNanos += TimeUnit.HOURS.toNanos(4);
     assertThat(selectTemplates()).isEmpty();
   }
 
@@ -187,8 +187,22 @@ class IndexSelectorTest {
     addQueries(100, 900, createTemplate(DEVICE));
     addQueries(100, 300, createTemplate(ACCOUNT, AMOUNT));
     assertThat(selectTemplates()).contains(createTemplate(ACCOUNT, AMOUNT));
-    budgetRowBytes = 36;
+    budgetRowBytes = 34;
     assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT), createTemplate(DEVICE));
+  }
+
+  @Test
+  void fullBudgetStillGivesColumnsToTheDaysThatAreReadMost() {
+    budgetRowBytes = 50;
+    addIndex(createTemplate(ACCOUNT), 8, Mode.AUTOMATIC);
+    addQueries(100, 400, createTemplate(DEVICE));
+    addQueries(100, 400, createTemplate(NOTE));
+    addQueries(100, 10, createTemplate(ACCOUNT, AMOUNT));
+    usages.getLast().dayNanos()[0] = 1e12;
+    assertThat(selectIndexes())
+        .filteredOn(candidate -> candidate.template().equals(createTemplate(ACCOUNT, AMOUNT)))
+        .extracting(Candidate::getDayCount)
+        .containsExactly(4);
   }
 
   @Test
@@ -208,11 +222,11 @@ class IndexSelectorTest {
   @Test
   void narrowIndexIsNotExtendedShortlyBeforeAWiderOneIsRepaid() {
     addIndex(createTemplate(ACCOUNT), 4, Mode.AUTOMATIC);
-    addQueries(4, 10, createTemplate(ACCOUNT));
+    addQueries(4, 5, createTemplate(ACCOUNT));
     assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT));
-    addQueries(4, 4, createTemplate(ACCOUNT, KIND));
+    addQueries(2, 2, createTemplate(ACCOUNT, KIND));
     assertThat(selectTemplates()).isEmpty();
-    addQueries(4, 4, createTemplate(ACCOUNT, KIND));
+    addQueries(2, 2, createTemplate(ACCOUNT, KIND));
     assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT, KIND));
   }
 
