@@ -485,11 +485,12 @@ public final class DistributedScan
 
   private void addStatistics(ScanStatistics scanned) {
     readRowCount += scanned.rowsRead();
-    addStatistics(scanned, context.getStatistics());
+    addStatistics(scanned, context);
   }
 
-  /** Adds the reads of one reply to a statement's {@code statistics}. */
-  public static void addStatistics(ScanStatistics scanned, QueryStatistics statistics) {
+  /** Adds the reads of one reply to the statistics and the row limit of a statement. */
+  public static void addStatistics(ScanStatistics scanned, QueryContext context) {
+    QueryStatistics statistics = context.getStatistics();
     statistics.addCount(Counter.CHUNKS_READ, scanned.chunksRead());
     statistics.addCount(Counter.ROWS_READ, scanned.rowsRead());
     statistics.addCount(Counter.BYTES_READ, scanned.bytesRead());
