@@ -19,6 +19,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -28,6 +29,7 @@ import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.TaskRequest;
 import dev.skipline.storage.part.BucketLayout;
 import dev.skipline.storage.part.Part;
@@ -146,7 +148,7 @@ public final class DistributedScan
         new Dispatcher<>(router, this, export ? EXPORT_REQUEST_COUNT : Integer.MAX_VALUE, context);
     dispatcher.addTasks(tasks);
     filters = new SharedFilters(tasks, output);
-    arrays = new ArraySender(filters.getArrays(), context.getMemory());
+    arrays = new ArraySender(filters.getArrays(), router.getFeatureLevel(), context.getMemory());
     requestMemory = new MemoryReservation(context.getMemory());
     if (!tasks.isEmpty()) {
       // The plan holds the decoded form of the prefix.
@@ -262,8 +264,8 @@ public final class DistributedScan
   }
 
   @Override
-  public void addMissingArrays(List<ScanTask> tasks, List<String> digests) {
-    arrays.addMissingArrays(tasks, digests);
+  public void addMissingArrays(NodeAddress node, List<ScanTask> tasks, List<String> digests) {
+    arrays.addMissingArrays(node, tasks, digests);
   }
 
   @Override
@@ -460,7 +462,14 @@ public final class DistributedScan
   public boolean splitsByValue(ScanOutput.Groups groups) {
     return remoteResults.hasLargeGroup()
         && !remoteResults.hasPartitionedResult()
-        && PartialPartitioner.canSplitByValue(groups);
+        && (PartialPartitioner.canSplitByValue(groups) || splitsByStripe(groups));
+  }
+
+  /** Whether a split by value would be one by ranges. */
+  public boolean splitsByStripe(ScanOutput.Groups groups) {
+    return router.getFeatureLevel() >= GroupMerge.STRIPES_FEATURE_LEVEL
+        && PartialPartitioner.canSplitByStripe(groups)
+        && remoteResults.hasDenseSets();
   }
 
   public boolean readsIndexBuckets() {
@@ -497,7 +506,6 @@ public final class DistributedScan
     statistics.addCount(Counter.DISK_BYTES, scanned.disk().byteCount());
     statistics.addCount(Counter.DISK_READS, scanned.disk().readCount());
     statistics.addCount(Counter.DISK_WAIT_NANOS, scanned.disk().waitNanos());
-    context.getRowReadLimit().addAcceptedRows(scanned.rowsRead());
   }
 
   private void acceptResult(List<ScanTask> tasks, ScanResult result) {
