@@ -35,6 +35,7 @@ public final class RoutedNode {
   private long nextStallHedgeNanos = System.nanoTime();
   private volatile double sustainedUtilization;
   private volatile double excessPenalty = 1;
+  private volatile double meanUtilization;
   private volatile double meanWarmth;
 
   RoutedNode(int id, NodeAddress address, RpcClient client) {
@@ -166,9 +167,13 @@ public final class RoutedNode {
   double estimateLoadCost(long nowNanos) {
     ReadProtocol.NodeLoad reported = load;
     double freshness = getFreshness(nowNanos);
-    return (RoutingPolicy.IDLE_UTILIZATION + reported.utilization() * freshness)
+    double delayPenalty = delayMeter.getPenalty();
+    // A slow node's CPU use is low because it is starved or avoided.
+    double utilization =
+        Math.max(reported.utilization() * freshness, meanUtilization * Math.min(1, delayPenalty - 1));
+    return (RoutingPolicy.IDLE_UTILIZATION + utilization)
         * (1 + 0.5 * requestsInFlight.get() / reported.coreCount())
-        * delayMeter.getPenalty()
+        * delayPenalty
         * excessPenalty;
   }
 
@@ -192,6 +197,7 @@ public final class RoutedNode {
    * to the CPU use would let a node exceed its peers by the whole preference for a home replica.
    */
   void updateExcessPenalty(double meanUtilization) {
+    this.meanUtilization = meanUtilization;
     double ratio =
         (RoutingPolicy.IDLE_UTILIZATION + sustainedUtilization)
             / (RoutingPolicy.IDLE_UTILIZATION + meanUtilization);
