@@ -9,7 +9,7 @@ import java.util.List;
 final class DelayMeter {
   /** The first reacts to a burst, and the second remembers a node that has many. */
   private final List<DelayAverage> averages =
-      List.of(new DelayAverage(1e9, 5), new DelayAverage(8e9, 20));
+      List.of(new DelayAverage(1e9, 5), new DelayAverage(8e9, 10));
 
   private volatile double penalty = 1;
 

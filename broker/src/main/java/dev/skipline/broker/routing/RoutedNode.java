@@ -130,7 +130,7 @@ public final class RoutedNode {
       sendProbeIfDue(nowNanos);
       return 2 * UNHEALTHY_COST;
     }
-    if (isSlow() && tryBeginProbe(nowNanos)) {
+    if ((delayMeter.getPenalty() > 1 || load.isReplaying()) && tryBeginProbe(nowNanos)) {
       // It gets few requests, so probes must show whether it still is.
       var _ =
           startProbe()

@@ -92,15 +92,17 @@ public final class RoutingPolicy {
   /** A reply's delay is the time that it waited, per request and per this much CPU time. */
   static final double DELAY_UNIT_NANOS = 5e6;
 
-  /** A node is slow once its mean delay exceeds twice the median node's by this much. */
-  static final double NORMAL_DELAY_NANOS = 4e6;
+  /** A node is penalized once its mean delay exceeds this multiple of the median plus this time. */
+  static final double NORMAL_DELAY_FACTOR = 1.5;
+
+  static final double NORMAL_DELAY_NANOS = 2e6;
 
   /** Limits the effect of one pause. */
   static final double MAX_DELAY_NANOS = 250e6;
 
   static final double MAX_DELAY_PENALTY = 100;
 
-  /** From this penalty on, a node is probed, steals nothing and gets no exchange tasks. */
+  /** From this penalty on, a node steals nothing and gets no exchange tasks. */
   static final double SLOW_NODE_PENALTY = 4;
 
   /** Reports fade at this time constant, so that a node that gets no requests is tried again. */
