@@ -313,6 +313,16 @@ public final class Transaction {
             LoadRetryGuard.EMPTY);
   }
 
+  /** As in PostgreSQL, RESET ALL does not end SET ROLE. */
+  public void resetSettingsExceptRole() {
+    SettingState previous = settings;
+    resetSettings();
+    for (Setting setting : List.of(Setting.SESSION_AUTHORIZATION, Setting.ROLE)) {
+      setValue(setting, previous.lasting.getValue(setting), false);
+      setValue(setting, previous.effective.getValue(setting), true);
+    }
+  }
+
   public void beginBlock() {
     if (snapshot == null) {
       // A later change of the default applies to the next transaction.
