@@ -46,6 +46,7 @@ final class DelayAverage {
 
   /** Returns the mean over the greatest one that is normal. */
   double computeExcess(long nowNanos) {
-    return computeMeanNanos(nowNanos) / (RoutingPolicy.NORMAL_DELAY_FACTOR * typicalNanos + RoutingPolicy.NORMAL_DELAY_NANOS);
+    return computeMeanNanos(nowNanos)
+        / (RoutingPolicy.NORMAL_DELAY_FACTOR * typicalNanos + RoutingPolicy.NORMAL_DELAY_NANOS);
   }
 }

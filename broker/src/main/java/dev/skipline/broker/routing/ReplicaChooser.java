@@ -197,6 +197,14 @@ public final class ReplicaChooser {
       Candidate candidate = findCandidate(nodeId);
       utilization = Math.max(utilization, candidate == null ? 0 : candidate.diskUtilization);
     }
+    if (utilization == 0) {
+      return 1;
+    }
+    // The files that make their home a hot spot are worth a second cached copy.
+    Candidate home = findCandidate(file.replicas().get(file.getHomeIndex()));
+    if (home != null && home.node.isShortOfCpu(utilization)) {
+      return 1;
+    }
     return 1
         + (COLD_AWAY_FROM_HOME_FACTOR - 1)
             * Math.min(1, utilization / RoutingPolicy.COLD_DISK_UTILIZATION);

@@ -166,7 +166,8 @@ public final class RoutedNode {
     double delayPenalty = delayMeter.getPenalty();
     // A slow node's CPU use is low because it is starved or avoided.
     double utilization =
-        Math.max(reported.utilization() * freshness, meanUtilization * Math.min(1, delayPenalty - 1));
+        Math.max(
+            reported.utilization() * freshness, meanUtilization * Math.min(1, delayPenalty - 1));
     return (RoutingPolicy.IDLE_UTILIZATION + utilization)
         * (1 + 0.5 * requestsInFlight.get() / reported.coreCount())
         * delayPenalty
@@ -198,6 +199,12 @@ public final class RoutedNode {
         (RoutingPolicy.IDLE_UTILIZATION + sustainedUtilization)
             / (RoutingPolicy.IDLE_UTILIZATION + meanUtilization);
     excessPenalty = Math.clamp(Math.pow(ratio, 6), 1, RoutingPolicy.MAX_EXCESS_PENALTY);
+  }
+
+  /** Returns whether the node is slow, or a hot spot whose cores are far busier than the disks. */
+  boolean isShortOfCpu(double diskUtilization) {
+    return (excessPenalty >= RoutingPolicy.MAX_EXCESS_PENALTY || isSlow())
+        && Math.max(sustainedUtilization, meanUtilization) > 2 * diskUtilization;
   }
 
   /** Opens the connection if necessary, and records whether the node answers, and its load. */

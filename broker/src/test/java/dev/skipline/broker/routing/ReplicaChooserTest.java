@@ -102,6 +102,32 @@ class ReplicaChooserTest {
     return new Result((double) requestCount / queryCount, Collections.max(work) / meanWork);
   }
 
+  /** Returns whether a file stays at its home, which has 70% CPU use while the others have 40%. */
+  private boolean staysAtBusyHome(double diskUtilization) {
+    StoredFile file = new StoredFile(new FileId(1, 1), 1, 0, List.of(0, 1, 2));
+    int homeId = file.replicas().get(file.getHomeIndex());
+    for (int second = 0; second < 60; second++) {
+      simulatedNanos += 1_000_000_000;
+      for (int id = 0; id < NODE_COUNT; id++) {
+        getNode(id)
+            .recordLoad(
+                new NodeLoad(id == homeId ? 0.7 : 0.4, 4, 1 << 30, 0, 0, diskUtilization, 1));
+        getNode(id).recordLatency(0, 0, simulatedNanos);
+      }
+      router.updateExcessPenalties(simulatedNanos);
+    }
+    IntStream.range(0, NODE_COUNT)
+        .forEach(id -> getNode(id).recordLatency(0, 0, System.nanoTime()));
+    ReplicaChooser chooser = new ReplicaChooser(router, HashMultiset.create());
+    return requireNonNull(chooser.chooseReplica(file, 1_000_000, _ -> false)).getId() == homeId;
+  }
+
+  @Test
+  void hotSpotKeepsItsFilesOnlyIfDisksAreScarce() {
+    assertThat(staysAtBusyHome(0.03)).isFalse();
+    assertThat(staysAtBusyHome(0.6)).isTrue();
+  }
+
   @Test
   void coverSavesRequestsWithoutHotSpot() {
     for (int[] counts : new int[][] {{300, 8}, {300, 25}, {300, 100}, {25, 25}}) {
