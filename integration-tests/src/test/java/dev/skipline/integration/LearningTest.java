@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -410,6 +411,38 @@ class LearningTest {
   }
 
   @Test
+  void indexOnASparseTextKeyOmitsItsNulls() throws Exception {
+    // One day has no key at all, and three in four rows of the others have none.
+    executeSql(connection, "ALTER TABLE events ADD session text");
+    executeSql(
+        connection,
+        "INSERT INTO events SELECT ts, site, kind, plan, account, amount, device, CASE WHEN ts >= '%s' AND amount %% 2 = 0 THEN 's' || account END FROM events"
+            .formatted(firstDay.plusDays(1)));
+    String lookupSql = "SELECT ts, site FROM events WHERE session = 's100%d'";
+    waitUntil(
+        "the index covers every day",
+        () -> {
+          explainQuery(lookupSql.formatted(1));
+          return queryRows(connection, "EXPLAIN " + lookupSql.formatted(1) + " AND ts IS NOT NULL")
+              .stream()
+              .noneMatch(line -> line.contains("Base scan"));
+        });
+    assertThat(
+            cluster.queryRows(
+                "SELECT row_count < %d FROM system.learned_projections WHERE definition = '(session)'"
+                    .formatted(ROW_COUNT / 2)))
+        .containsExactly("t");
+    verifyQueries(
+        List.of(
+            lookupSql,
+            "SELECT count(*), max(ts) FROM events WHERE session = 's100%d' OR session IS NULL",
+            "SELECT count(*), max(ts) FROM events WHERE session IS DISTINCT FROM 's100%d'",
+            "SELECT count(*), max(ts) FROM events WHERE session IS NULL AND site <> %d",
+            "SELECT count(*), max(ts) FROM events WHERE session > 's%d'",
+            "SELECT session, count(*) FROM events WHERE site <> %d GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3"));
+  }
+
+  @Test
   void buildErrorBansTheRollupAndFailsNoLoadOrQuery() throws Exception {
     List<String> templates =
         List.of("SELECT kind, sum(1000 / (amount + 1)) FROM events WHERE site = %d GROUP BY 1");
@@ -482,6 +515,34 @@ class LearningTest {
         .hasMessageContaining("from 0 to 1000");
     assertThatThrownBy(() -> setOption("learning_half_life", "3600"))
         .hasMessageContaining("with the unit");
+  }
+
+  /** No index covers the rows of an open transaction, so they go through the exchange. */
+  @Test
+  void groupingsByAnIdentifierLearnACoveringIndex() throws Exception {
+    List<String> templates =
+        List.of(
+            "SELECT plan, count(*), max(total) FROM (SELECT plan, account, sum(amount) AS total FROM events WHERE amount <> %d GROUP BY 1, 2) AS accounts GROUP BY 1",
+            "SELECT account, count(*) FROM events WHERE amount <> %d GROUP BY 1 HAVING count(*) > 11",
+            "SELECT plan, count(DISTINCT account), max(amount + %d) FROM events GROUP BY 1");
+    Callable<Boolean> usesIndex =
+        () -> {
+          boolean isUsed = true;
+          for (String template : templates) {
+            isUsed &= usesLearnedProjection(template.formatted(random.nextInt(200)));
+          }
+          return isUsed;
+        };
+    waitUntil("the groupings read an index", usesIndex);
+    verifyQueries(templates);
+    executeSql(
+        connection,
+        "BEGIN; INSERT INTO events SELECT ts, site, kind, plan, nullif(account, 1001), amount FROM events WHERE account < 4000");
+    waitUntil("the index covers the committed rows", usesIndex);
+    verifyQueries(templates);
+    executeSql(connection, "ROLLBACK");
+    deleteLearnedFiles();
+    verifyQueries(templates);
   }
 
   /** The view is far smaller than the table, so it is the source of every later build. */
