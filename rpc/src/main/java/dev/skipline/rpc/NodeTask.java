@@ -24,8 +24,7 @@ public final class NodeTask implements AutoCloseable {
     this.query = query;
     this.context = context;
     this.memory = memory;
-    account =
-        new ResourceAccount(context.workloadGroup(), context.usedNanos(), context.expectedNanos());
+    account = new ResourceAccount(context);
   }
 
   /** Returns {@link TaskContext#queryId}. */

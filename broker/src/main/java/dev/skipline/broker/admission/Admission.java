@@ -62,7 +62,8 @@ public final class Admission {
         cutoffNanos = detector.getCutoffNanos(statement.group(), statement.arrivalNanos());
       }
       boolean isTooLarge =
-          statement.sizeNanos() >= cutoffNanos && statement.sizeNanos() > 2 * statement.usedNanos();
+          statement.getRankNanos() >= cutoffNanos
+              && statement.sizeNanos() > 2 * statement.usedNanos();
       if ((isTooLarge || missesDeadline(context, statement))
           && !context.hasReturnedRows()
           && isSaturated()) {
@@ -152,7 +153,8 @@ public final class Admission {
         context.getAccount().getGroup(),
         Math.max(expectedNanos, usedNanos) / coresPerNode,
         usedNanos / coresPerNode,
-        arrivalNanos);
+        arrivalNanos,
+        context.isNarrow());
   }
 
   private void recordUsage(

@@ -1,5 +1,6 @@
 package dev.skipline.broker.admission;
 
+import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.WorkloadGroup;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,8 +42,19 @@ final class OverloadDetector {
    *
    * @param usedNanos the part of {@code sizeNanos} that it has had
    * @param arrivalNanos when its latest scan was admitted
+   * @param isNarrow whether the nodes give it the discount of a narrow statement
    */
-  record Statement(WorkloadGroup group, long sizeNanos, long usedNanos, long arrivalNanos) {}
+  record Statement(
+      WorkloadGroup group, long sizeNanos, long usedNanos, long arrivalNanos, boolean isNarrow) {
+    Statement(WorkloadGroup group, long sizeNanos, long usedNanos, long arrivalNanos) {
+      this(group, sizeNanos, usedNanos, arrivalNanos, false);
+    }
+
+    /** Returns the size by which nodes order it, and to which a cutoff applies. */
+    long getRankNanos() {
+      return isNarrow ? sizeNanos / TaskContext.NARROW_SIZE_DIVISOR : sizeNanos;
+    }
+  }
 
   /** A run of overdue statements. */
   private static final class Overload {
@@ -60,7 +72,7 @@ final class OverloadDetector {
       firstArrivalNanos = first.arrivalNanos;
       lastArrivalNanos = first.arrivalNanos;
       lastOverdueNanos = nowNanos;
-      lastCutoffNanos = (double) Math.max(first.sizeNanos, MIN_INITIAL_CUTOFF_NANOS);
+      lastCutoffNanos = (double) Math.max(first.getRankNanos(), MIN_INITIAL_CUTOFF_NANOS);
       stepNanos = nowNanos - CUTOFF_HALVING_NANOS;
     }
 
@@ -73,7 +85,7 @@ final class OverloadDetector {
         minCutoffNanos = cutoffNanos / 2;
       }
       lastCutoffNanos =
-          Math.min(cutoffNanos, Math.max((double) statement.sizeNanos, minCutoffNanos));
+          Math.min(cutoffNanos, Math.max((double) statement.getRankNanos(), minCutoffNanos));
       lastOverdueNanos = nowNanos;
     }
 
@@ -121,7 +133,7 @@ final class OverloadDetector {
       }
     }
     double cutoffNanos = getCutoffNanos(statement.group, nowNanos);
-    return statement.sizeNanos >= cutoffNanos
+    return statement.getRankNanos() >= cutoffNanos
         && waitNanos > 2 * computeWaitLimit(cutoffNanos) + WAIT_PER_SERVICE * statement.usedNanos;
   }
 
@@ -142,7 +154,7 @@ final class OverloadDetector {
       addOverdue(
           commonOverloads,
           Math.min(previous.group.weight(), statement.group.weight()),
-          previous.sizeNanos > statement.sizeNanos ? previous : statement,
+          previous.getRankNanos() > statement.getRankNanos() ? previous : statement,
           nowNanos);
     }
     soleStatement = statement;

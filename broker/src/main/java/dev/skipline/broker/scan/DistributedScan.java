@@ -35,6 +35,8 @@ import dev.skipline.worker.read.ExchangeProtocol;
 import dev.skipline.worker.read.ReadProtocol;
 import dev.skipline.worker.read.StealProtocol;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,13 +66,16 @@ public final class DistributedScan
   /** The CPU time to send, decode and merge or hash a byte of a partial result or a fragment. */
   private static final long NANOS_PER_REQUEST_BYTE = 10;
 
+  /** A canceled scan is expected to have needed so many times the CPU time that it had. */
+  private static final int UNFINISHED_COST_FACTOR = 2;
+
   private final RemoteResults remoteResults;
   private final long tableId;
   private final boolean readsIndexBuckets;
   private final long rowCount;
   private final ScanCostModel.Scan shape;
   private final ScanCostModel.Cost estimate;
-  private long admissionNanos;
+  private long startCpuNanos;
   private boolean hasRecordedCost;
   private long readRowCount;
   private final int maxSourceCount;
@@ -158,10 +163,21 @@ public final class DistributedScan
       if (output instanceof ScanOutput.Groups && rowCount >= Router.MIN_WIDE_SCAN_ROWS) {
         resultShape = ResultSizeModel.describeScan(tasks, output, null);
       }
+      context.recordScannedDays(countDays(tasks));
       permit = router.getAdmission().acquirePermit(context, estimateWorkCost(certainRows));
-      admissionNanos = System.nanoTime();
+      startCpuNanos = context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS);
       context.getStatistics().addCount(Counter.SCANS, 1);
     }
+  }
+
+  private static int countDays(List<ScanTask> tasks) {
+    IntSet days = new IntOpenHashSet();
+    for (ScanTask task : tasks) {
+      if (task.part().day() != Part.NO_DAY && !Part.isStrayDay(task.part().day())) {
+        days.add(task.part().day());
+      }
+    }
+    return days.size();
   }
 
   private PartialPlacement createPlacement(
@@ -207,24 +223,24 @@ public final class DistributedScan
     }
   }
 
-  private void recordCost(double readFraction, long unreportedCpuNanos) {
+  private void recordCost(double readFraction, long cpuNanos) {
     if (!hasRecordedCost) {
       hasRecordedCost = true;
-      ReadProtocol.Usage usage = dispatcher.getUsage();
       router
           .getCostModel()
           .recordCost(
               shape,
-              new ScanCostModel.Cost(
-                  readFraction, usage.cpuNanos() + unreportedCpuNanos, usage.diskNanos()));
+              new ScanCostModel.Cost(readFraction, cpuNanos, dispatcher.getUsage().diskNanos()));
     }
   }
 
-  /** A shape that always times out would otherwise keep the estimate of an unknown one. */
+  /** A shape that is always canceled or refused would otherwise stay unknown, and thus small. */
   private void recordUnfinishedCost() {
-    long runningNanos = (System.nanoTime() - admissionNanos) * dispatcher.getRunningCount();
-    if (context.getRemainingMillis() == 0 && !isRowStream() && runningNanos > estimate.cpuNanos()) {
-      recordCost(estimate.readFraction(), runningNanos);
+    if (context.getCancellation().isCanceled() && !isRowStream()) {
+      long usedNanos = context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS) - startCpuNanos;
+      if (usedNanos > router.getCostModel().estimateLeastCost(shape, 0).cpuNanos()) {
+        recordCost(estimate.readFraction(), UNFINISHED_COST_FACTOR * usedNanos);
+      }
     }
   }
 
@@ -375,7 +391,7 @@ public final class DistributedScan
           continue;
         }
         permit.close();
-        recordCost((double) readRowCount / rowCount, 0);
+        recordCost((double) readRowCount / rowCount, dispatcher.getUsage().cpuNanos());
         checkCoverage();
         return null;
       }

@@ -24,7 +24,7 @@ final class CpuPolicy {
   static final long MAX_LEVEL_DEBT_NANOS = 20_000_000;
 
   /** Long statements leave one core in this many to runnable background threads. */
-  static final int BACKGROUND_CORE_DIVISOR = 5;
+  static final int BACKGROUND_CORE_DIVISOR = 4;
 
   /** A fraction of a core is left to background threads in periods of this length. */
   static final long BACKGROUND_PERIOD_NANOS = 20_000_000;

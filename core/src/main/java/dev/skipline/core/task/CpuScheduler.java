@@ -399,7 +399,6 @@ public final class CpuScheduler {
   private void chargeRunner(Runner runner, long nowNanos) {
     long nanos = Math.max(0, nowNanos - runner.chargedUntilNanos);
     runner.chargedUntilNanos = nowNanos;
-    runner.account.addCoreNanos(nanos);
     queue.chargeService(runner.account.getGroup(), runner.level, nanos);
   }
 

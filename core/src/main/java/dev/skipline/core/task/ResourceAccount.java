@@ -9,8 +9,8 @@ public final class ResourceAccount {
   private final WorkloadGroup group;
   private final long priorNanos;
   private final long expectedNanos;
+  private final int sizeDivisor;
   private final long sequence = NEXT_SEQUENCE.getAndIncrement();
-  private final AtomicLong coreNanos = new AtomicLong();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong diskNanos = new AtomicLong();
   private final long createdNanos = System.nanoTime();
@@ -28,14 +28,14 @@ public final class ResourceAccount {
   private int runningThreadCount;
 
   public ResourceAccount(WorkloadGroup group) {
-    this(group, 0, 0);
+    this(new TaskContext(0, group, TaskContext.NO_DEADLINE, 0));
   }
 
-  /** The times are {@link TaskContext#usedNanos} and {@link TaskContext#expectedNanos}. */
-  public ResourceAccount(WorkloadGroup group, long priorNanos, long expectedNanos) {
-    this.group = group;
-    this.priorNanos = priorNanos;
-    this.expectedNanos = expectedNanos;
+  public ResourceAccount(TaskContext context) {
+    group = context.workloadGroup();
+    priorNanos = context.usedNanos();
+    expectedNanos = context.expectedNanos();
+    sizeDivisor = context.isNarrow() ? TaskContext.NARROW_SIZE_DIVISOR : 1;
   }
 
   public WorkloadGroup getGroup() {
@@ -43,24 +43,19 @@ public final class ResourceAccount {
   }
 
   /**
-   * Returns the time for which its threads held a core of the {@link CpuScheduler}, which orders
-   * the run queue. It includes pauses, and the time in which the kernel ran other threads.
+   * Returns the CPU time per node that its statement has had or is expected to need, if more, with
+   * the discount of a narrow statement. A pause of this node demotes nothing.
    */
-  long getCoreNanos() {
-    return coreNanos.get();
-  }
-
-  /** Returns the CPU time per node that its statement has had or is expected to need, if more. */
   public long getSizeNanos() {
-    return Math.max(expectedNanos, priorNanos + getCoreNanos());
+    return Math.max(expectedNanos, priorNanos + getCpuNanos()) / sizeDivisor;
   }
 
-  long getExpectedNanos() {
-    return expectedNanos;
+  long getExpectedSizeNanos() {
+    return expectedNanos / sizeDivisor;
   }
 
   boolean exceedsEstimate() {
-    return priorNanos + getCoreNanos() >= expectedNanos;
+    return priorNanos + getCpuNanos() >= expectedNanos;
   }
 
   /** Returns a number that is larger for a later account. */
@@ -82,10 +77,6 @@ public final class ResourceAccount {
 
   private boolean isWaitingForCpu() {
     return queuedThreadCount > 0 && runningThreadCount == 0;
-  }
-
-  void addCoreNanos(long nanos) {
-    coreNanos.addAndGet(nanos);
   }
 
   /** Returns the CPU time that the kernel has measured for its scheduled work. */

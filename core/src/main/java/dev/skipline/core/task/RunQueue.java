@@ -73,8 +73,8 @@ final class RunQueue<T> {
     long rankNanos =
         account.exceedsEstimate()
             ? Math.max(
-                account.getExpectedNanos(), getUpperBoundNanos(computeSizeClass(account)) / 2)
-            : account.getExpectedNanos();
+                account.getExpectedSizeNanos(), getUpperBoundNanos(computeSizeClass(account)) / 2)
+            : account.getExpectedSizeNanos();
     account.addCpuDemand(1, 0);
     Level level = levels.get(index);
     // An idle level earns no credit.

@@ -11,6 +11,7 @@ import dev.skipline.core.codec.Tag;
  * @param usedNanos the CPU time per node that the statement has had before this request
  * @param expectedNanos the least CPU time per node that it is expected to have had at the end of
  *     its current scan; 0 if unknown
+ * @param isNarrow whether the statement has scanned only a day or two, and should thus be quick
  */
 public record TaskContext(
     long queryId,
@@ -18,13 +19,17 @@ public record TaskContext(
     long remainingMillis,
     long semanticsVersion,
     @Tag(Tag.FIRST_HINT) long usedNanos,
-    long expectedNanos) {
+    long expectedNanos,
+    boolean isNarrow) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** A narrow statement is scheduled and refused as if it were smaller by this factor. */
+  public static final int NARROW_SIZE_DIVISOR = 8;
 
   /** Creates the context of work of unknown size. */
   public TaskContext(
       long queryId, WorkloadGroup workloadGroup, long remainingMillis, long semanticsVersion) {
-    this(queryId, workloadGroup, remainingMillis, semanticsVersion, 0, 0);
+    this(queryId, workloadGroup, remainingMillis, semanticsVersion, 0, 0, false);
   }
 
   /** Returns whether the deadline has passed {@code elapsedMillis} after the record arrived. */

@@ -36,7 +36,7 @@ class CpuAccountingTest {
               scheduler.callScheduled(account, () -> readByte(source));
               return CLOCKS.getCurrentThreadCpuTime() - startNanos;
             });
-        waitUntil(() -> account.getCoreNanos() > WORK_NANOS);
+        waitUntil(() -> scheduler.getLoad() > 0 && account.getElapsedNanos() > 2 * WORK_NANOS);
       }
       long expectedNanos = threadNanos.join();
       assertThat(account.getCpuNanos()).isLessThanOrEqualTo(expectedNanos);

@@ -32,7 +32,7 @@ class CpuSchedulerTest {
 
   private static ResourceAccount createAccount(WorkloadGroup group, long cpuNanos) {
     ResourceAccount account = new ResourceAccount(group);
-    account.addCoreNanos(cpuNanos);
+    account.addCpuNanos(cpuNanos);
     return account;
   }
 
@@ -111,11 +111,10 @@ class CpuSchedulerTest {
                   spinWithChecks();
                   return true;
                 }));
-    while (single.getCoreNanos() < 3 * ONE_SECOND) {
+    while (single.getCpuNanos() < 3 * ONE_SECOND) {
       Thread.sleep(20);
     }
-    long crowdNanos =
-        crowd.stream().mapToLong(account -> account.getCoreNanos() - ONE_SECOND).sum();
+    long crowdNanos = crowd.stream().mapToLong(account -> account.getCpuNanos() - ONE_SECOND).sum();
     assertThat(crowdNanos).isBetween(ONE_SECOND / 4, 2 * ONE_SECOND);
     assertThat(scheduler.getLoad()).isGreaterThan(5);
   }

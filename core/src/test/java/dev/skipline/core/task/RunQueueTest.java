@@ -16,10 +16,20 @@ class RunQueueTest {
   private final RunQueue<String> queue = new RunQueue<>(CORE_COUNT);
 
   private void addStatement(String name, long usedMillis, long expectedMillis) {
-    queue.add(
-        new ResourceAccount(
-            WorkloadGroup.DEFAULT, usedMillis * MILLISECOND, expectedMillis * MILLISECOND),
-        name);
+    addStatement(name, usedMillis, expectedMillis, false);
+  }
+
+  private void addStatement(String name, long usedMillis, long expectedMillis, boolean isNarrow) {
+    var context =
+        new TaskContext(
+            0,
+            WorkloadGroup.DEFAULT,
+            TaskContext.NO_DEADLINE,
+            0,
+            usedMillis * MILLISECOND,
+            expectedMillis * MILLISECOND,
+            isNarrow);
+    queue.add(new ResourceAccount(context), name);
   }
 
   /** Runs a slice of the next entry, and queues it again unless it has reached {@code endNanos}. */
@@ -27,9 +37,9 @@ class RunQueueTest {
     RunQueue.Entry<String> entry = requireNonNull(queue.poll(0, 0));
     queue.chargeService(entry.account().getGroup(), entry.level(), CpuPolicy.SLICE_NANOS);
     if (endNanos != Long.MAX_VALUE) {
-      entry.account().addCoreNanos(CpuPolicy.SLICE_NANOS);
+      entry.account().addCpuNanos(CpuPolicy.SLICE_NANOS);
     }
-    if (entry.account().getCoreNanos() < endNanos) {
+    if (entry.account().getCpuNanos() < endNanos) {
       queue.add(entry.account(), entry.work());
     }
     return entry;
@@ -52,6 +62,7 @@ class RunQueueTest {
   void statementsOfALevelRunToCompletionSmallestAndOldestFirst() {
     addStatement("large", 0, 300);
     addStatement("unknown", 81, 0);
+    addStatement("narrow", 0, 1000, true);
     addStatement("small and old", 0, 100);
     addStatement("small and new", 0, 100);
     List<String> turns = new ArrayList<>();
@@ -61,7 +72,8 @@ class RunQueueTest {
         turns.add(name);
       }
     }
-    assertThat(turns).containsExactly("small and old", "small and new", "unknown", "large");
+    assertThat(turns)
+        .containsExactly("small and old", "small and new", "narrow", "unknown", "large");
   }
 
   @Test

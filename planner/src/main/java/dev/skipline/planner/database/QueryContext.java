@@ -17,12 +17,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The settings, memory, figures and cancellation of one running statement. */
 public final class QueryContext {
+  /** Any 24 hours lie within two UTC days. */
+  private static final int MAX_NARROW_DAY_COUNT = 2;
+
   private final boolean pruningEnabled;
   private final boolean cacheEnabled;
   private final MemoryBudget memory;
@@ -35,6 +39,7 @@ public final class QueryContext {
   private final ResourceAccount account;
   private final Set<Authorization> authorizations = ConcurrentHashMap.newKeySet();
   private volatile @Nullable String userName;
+  private final AtomicInteger maxScannedDayCount = new AtomicInteger();
   private volatile long expectedNanos;
   private volatile Consumer<TaskUsage> usageListener = _ -> {};
   private volatile boolean hasReturnedRows;
@@ -122,7 +127,19 @@ public final class QueryContext {
         getRemainingMillis(),
         SemanticsVersion.CURRENT,
         getUsedNanos(),
-        expectedNanos);
+        expectedNanos,
+        isNarrow());
+  }
+
+  /** Returns {@link TaskContext#isNarrow}. */
+  public boolean isNarrow() {
+    int dayCount = maxScannedDayCount.get();
+    return dayCount > 0 && dayCount <= MAX_NARROW_DAY_COUNT;
+  }
+
+  /** Records that one scan reads parts of {@code dayCount} days. */
+  public void recordScannedDays(int dayCount) {
+    maxScannedDayCount.accumulateAndGet(dayCount, Math::max);
   }
 
   /** Returns {@link TaskContext#usedNanos}. */

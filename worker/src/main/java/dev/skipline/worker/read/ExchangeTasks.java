@@ -46,9 +46,14 @@ final class ExchangeTasks {
           Runtime.getRuntime().availableProcessors());
 
   /** A task waits for its sources' pages too, so it takes more tasks than cores to use them all. */
-  static final int REGULAR_SLOT_COUNT = MAX_THREAD_COUNT + 1;
+  private static final int MAX_TASK_COUNT =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
+          1,
+          2 * Runtime.getRuntime().availableProcessors());
 
-  static final int PREEMPTIBLE_SLOT_COUNT = Math.ceilDiv(MAX_THREAD_COUNT, 2);
+  static final int REGULAR_SLOT_COUNT = MAX_TASK_COUNT + 1;
+  static final int PREEMPTIBLE_SLOT_COUNT = Math.ceilDiv(MAX_TASK_COUNT, 2);
   private static final int MIN_CHUNKS_PER_THREAD = 16;
 
   private final RpcClient client;

@@ -115,9 +115,11 @@ final class FragmentQueue {
     this.preemptibleSlotCount = preemptibleSlotCount;
   }
 
-  Ticket addTicket(long queryId, WorkloadGroup group, long nowNanos) {
+  /** {@code sizeNanos} is the least service of its statement, which covers the earlier stages. */
+  Ticket addTicket(long queryId, WorkloadGroup group, long sizeNanos, long nowNanos) {
     Statement statement = statements.computeIfAbsent(queryId, _ -> new Statement(queryId, group));
     statement.ticketCount++;
+    statement.serviceNanos = Math.max(statement.serviceNanos, sizeNanos);
     Ticket ticket = new Ticket(statement, nextSequence++, nowNanos);
     waiters.add(ticket);
     regularCandidates.add(statement.group, ticket);

@@ -34,7 +34,12 @@ final class FragmentScheduler {
   <T> T runTask(NodeTask task, BiFunction<Cancellation, MemoryBudget, T> work) {
     FragmentQueue.Ticket ticket;
     synchronized (this) {
-      ticket = queue.addTicket(task.getQueryId(), task.getAccount().getGroup(), System.nanoTime());
+      ticket =
+          queue.addTicket(
+              task.getQueryId(),
+              task.getAccount().getGroup(),
+              task.getAccount().getSizeNanos(),
+              System.nanoTime());
     }
     try {
       while (true) {

@@ -24,7 +24,7 @@ class FragmentQueueTest {
 
   private List<Ticket> addStatement(WorkloadGroup group, int taskCount) {
     long queryId = nextQueryId++;
-    return Stream.generate(() -> queue.addTicket(queryId, group, nowNanos))
+    return Stream.generate(() -> queue.addTicket(queryId, group, 0, nowNanos))
         .limit(taskCount)
         .toList();
   }
