@@ -19,7 +19,7 @@ import java.util.function.ToDoubleFunction;
  */
 public final class Admission {
   /** Below this share of busy cores or disks, a wait is due to single nodes and refuses nothing. */
-  private static final double SATURATED_SHARE = 0.85;
+  private static final double SATURATED_SHARE = 0.92;
 
   /** What the storage nodes report. */
   public interface LoadSource {

@@ -4,7 +4,7 @@ package dev.skipline.broker.admission;
  * The capacity and load of the reachable storage nodes.
  *
  * @param memoryBytes the query memory of all nodes
- * @param busyCpuShare the share of their cores that is in use, from 0 to 1
+ * @param busyCpuShare the share of their cores that is in use now and has been for seconds
  * @param busyDiskShare the same for their disks
  */
 public record ClusterLoad(

@@ -35,7 +35,7 @@ final class OverloadDetector {
   static final long MIN_WAIT_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** A running statement may wait so many times the service that its refusal would waste. */
-  private static final int WAIT_PER_SERVICE = 20;
+  private static final int WAIT_PER_SERVICE = 150;
 
   /**
    * A statement of a group.

@@ -12,7 +12,10 @@ final class LoadMonitor implements Admission.LoadSource {
   private static final long SUMMARY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_REPORT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private record Summary(ClusterLoad load, long nanos) {}
+  private static final double SUSTAINED_LOAD_NANOS = 1.5e9;
+
+  /** The means are moving averages of the busy shares. */
+  private record Summary(ClusterLoad load, double meanCpuShare, double meanDiskShare, long nanos) {}
 
   private final Supplier<Collection<RoutedNode>> nodes;
   private volatile Summary summary;
@@ -20,7 +23,7 @@ final class LoadMonitor implements Admission.LoadSource {
 
   LoadMonitor(Supplier<Collection<RoutedNode>> nodes) {
     this.nodes = nodes;
-    summary = new Summary(sumReports(), System.nanoTime() - SUMMARY_INTERVAL_NANOS);
+    summary = new Summary(sumReports(), 0, 0, System.nanoTime() - SUMMARY_INTERVAL_NANOS);
   }
 
   @Override
@@ -28,10 +31,29 @@ final class LoadMonitor implements Admission.LoadSource {
     long nowNanos = System.nanoTime();
     Summary latest = summary;
     if (nowNanos - latest.nanos >= SUMMARY_INTERVAL_NANOS) {
-      latest = new Summary(sumReports(), nowNanos);
+      latest = createSummary(latest, nowNanos);
       summary = latest;
     }
     return latest.load;
+  }
+
+  /** A pause saturates the nodes for a moment, so a share counts only up to its average. */
+  private Summary createSummary(Summary previous, long nowNanos) {
+    ClusterLoad current = sumReports();
+    double elapsedNanos = (double) Math.min(nowNanos - previous.nanos, 2 * MAX_REPORT_AGE_NANOS);
+    double weight = 1 - Math.exp(-elapsedNanos / SUSTAINED_LOAD_NANOS);
+    double meanCpuShare =
+        previous.meanCpuShare + weight * (current.busyCpuShare() - previous.meanCpuShare);
+    double meanDiskShare =
+        previous.meanDiskShare + weight * (current.busyDiskShare() - previous.meanDiskShare);
+    ClusterLoad sustained =
+        new ClusterLoad(
+            current.nodeCount(),
+            current.coreCount(),
+            current.memoryBytes(),
+            Math.min(current.busyCpuShare(), meanCpuShare),
+            Math.min(current.busyDiskShare(), meanDiskShare));
+    return new Summary(sustained, meanCpuShare, meanDiskShare, nowNanos);
   }
 
   private ClusterLoad sumReports() {

@@ -80,7 +80,7 @@ class OverloadDetectorTest {
   void onlyLargeStatementWithoutProgressIsRefusedWhileItRuns() {
     sustainOverload(false, ALICE);
     assertThat(recordWait(ALICE, SECOND, 0, 5 * SECOND)).isTrue();
-    assertThat(recordWait(ALICE, SECOND, SECOND / 2, 5 * SECOND)).isFalse();
+    assertThat(recordWait(ALICE, SECOND, SECOND / 20, 5 * SECOND)).isFalse();
     assertThat(recordWait(ALICE, SECOND, 0, SECOND)).isFalse();
     assertThat(recordWait(BOB, SECOND, 0, 5 * SECOND)).isFalse();
   }

@@ -58,6 +58,11 @@ public final class ResourceAccount {
     return priorNanos + getCpuNanos() >= expectedNanos;
   }
 
+  /** Returns whether its statement has had most of its service in earlier requests. */
+  boolean isContinuation() {
+    return priorNanos > getCpuNanos();
+  }
+
   /** Returns a number that is larger for a later account. */
   long getSequence() {
     return sequence;

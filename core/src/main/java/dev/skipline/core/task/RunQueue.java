@@ -67,14 +67,20 @@ final class RunQueue<T> {
         firstLevelNanos, LongMath.saturatedPow(CpuPolicy.LEVEL_SIZE_RATIO, sizeClass));
   }
 
+  private long computeRank(ResourceAccount account) {
+    if (!account.exceedsEstimate()) {
+      return account.getExpectedSizeNanos();
+    }
+    // A statement of unknown size counts as typical of its class, so its rank rarely changes.
+    long typicalNanos =
+        Math.max(account.getExpectedSizeNanos(), getUpperBoundNanos(computeSizeClass(account)) / 2);
+    // Later stages precede new scans of that class, which would otherwise never reach their end.
+    return account.isContinuation() ? typicalNanos / CpuPolicy.LEVEL_SIZE_RATIO : typicalNanos;
+  }
+
   void add(ResourceAccount account, T work) {
     int index = computeLevel(account);
-    // A statement of unknown size counts as typical of its class, so its rank rarely changes.
-    long rankNanos =
-        account.exceedsEstimate()
-            ? Math.max(
-                account.getExpectedSizeNanos(), getUpperBoundNanos(computeSizeClass(account)) / 2)
-            : account.getExpectedSizeNanos();
+    long rankNanos = computeRank(account);
     account.addCpuDemand(1, 0);
     Level level = levels.get(index);
     // An idle level earns no credit.

@@ -61,7 +61,10 @@ class RunQueueTest {
   @Test
   void statementsOfALevelRunToCompletionSmallestAndOldestFirst() {
     addStatement("large", 0, 300);
-    addStatement("unknown", 81, 0);
+    addStatement("later stage", 200, 0);
+    var unknown = new ResourceAccount(WorkloadGroup.DEFAULT);
+    unknown.addCpuNanos(81 * MILLISECOND);
+    queue.add(unknown, "unknown");
     addStatement("narrow", 0, 1000, true);
     addStatement("small and old", 0, 100);
     addStatement("small and new", 0, 100);
@@ -73,7 +76,8 @@ class RunQueueTest {
       }
     }
     assertThat(turns)
-        .containsExactly("small and old", "small and new", "narrow", "unknown", "large");
+        .containsExactly(
+            "later stage", "small and old", "small and new", "narrow", "unknown", "large");
   }
 
   @Test
