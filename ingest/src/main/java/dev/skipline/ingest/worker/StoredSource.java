@@ -7,6 +7,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.formats.CodedColumn;
 import dev.skipline.formats.ColumnLimit;
 import dev.skipline.formats.ColumnSource;
@@ -14,11 +15,13 @@ import dev.skipline.formats.RangedRows;
 import dev.skipline.formats.VectorBuffer;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,23 +41,44 @@ final class StoredSource implements ColumnSource {
     this.limits = limits;
   }
 
-  /** Returns the rows of {@code segment} that {@code rows} selects. */
-  static RangedRows openRows(Segment segment, WriteProtocol.SegmentRows rows) {
-    return createRows(segment, rows.file().byteCount(), selectRows(segment, rows));
-  }
-
-  /** Returns the rows of a segment that {@code rows} selects by load and by time. */
-  static RangedRows openTimeRange(Segment segment, WriteProtocol.SegmentRows rows, Column time) {
+  /**
+   * Returns the rows of {@code segment} that {@code rows} selects by load.
+   *
+   * @param time the time column, if {@code rows} also selects by time
+   * @param requiredKey a column whose NULLs exclude their rows
+   */
+  static RangedRows openRows(
+      Segment segment,
+      WriteProtocol.SegmentRows rows,
+      @Nullable Column time,
+      @Nullable Column requiredKey) {
     int[][] rowsByChunk = selectRows(segment, rows);
-    for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
+    for (int chunk = 0; time != null && chunk < rowsByChunk.length; chunk++) {
       long[] times = readLongs(segment, chunk, time);
       rowsByChunk[chunk] =
-          Arrays.stream(rowsByChunk[chunk])
-              .filter(
-                  row -> times[row] >= rows.days().minTime() && times[row] <= rows.days().maxTime())
-              .toArray();
+          retainRows(
+              rowsByChunk[chunk],
+              row -> times[row] >= rows.days().minTime() && times[row] <= rows.days().maxTime());
+    }
+    if (requiredKey != null) {
+      removeNullKeys(segment, requiredKey, rowsByChunk);
     }
     return createRows(segment, rows.file().byteCount(), rowsByChunk);
+  }
+
+  /** Keeps the first row in any case, since only a part can record that a load is covered. */
+  private static void removeNullKeys(Segment segment, Column key, int[][] rowsByChunk) {
+    boolean hasRow = false;
+    for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
+      int[] rows = rowsByChunk[chunk];
+      ColumnChunk keys = segment.openColumn(chunk, key.id(), key.type());
+      if (rows.length > 0 && keys.getNullCount() > 0) {
+        Vector values = keys.readVector(0, segment.getRowCount(chunk));
+        int keptRow = hasRow ? -1 : rows[0];
+        rowsByChunk[chunk] = retainRows(rows, row -> row == keptRow || !values.isNull(row));
+      }
+      hasRow |= rows.length > 0;
+    }
   }
 
   private static RangedRows createRows(Segment segment, long fileBytes, int[][] rowsByChunk) {
@@ -85,17 +109,26 @@ final class StoredSource implements ColumnSource {
 
   private static int[][] selectRows(Segment segment, WriteProtocol.SegmentRows selection) {
     List<Long> loadNumbers = selection.loadNumbers();
-    Set<Long> keptLoads = loadNumbers == null ? null : Set.copyOf(loadNumbers);
+    LongSet keptLoads = loadNumbers == null ? null : new LongOpenHashSet(loadNumbers);
     int[][] rowsByChunk = new int[segment.getChunkCount()][];
     for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
-      IntStream rows = IntStream.range(0, segment.getRowCount(chunk));
+      rowsByChunk[chunk] = Vectors.createSequence(0, segment.getRowCount(chunk));
       if (keptLoads != null) {
         long[] loads = readLoadNumbers(segment, chunk);
-        rows = rows.filter(row -> keptLoads.contains(loads[row]));
+        rowsByChunk[chunk] = retainRows(rowsByChunk[chunk], row -> keptLoads.contains(loads[row]));
       }
-      rowsByChunk[chunk] = rows.toArray();
     }
     return rowsByChunk;
+  }
+
+  /** Overwrites {@code rows}, and returns those that pass. */
+  private static int[] retainRows(int[] rows, IntPredicate isRetained) {
+    int count = 0;
+    for (int row : rows) {
+      rows[count] = row;
+      count += isRetained.test(row) ? 1 : 0;
+    }
+    return IntArrays.trim(rows, count);
   }
 
   static long[] readLoadNumbers(Segment segment, int chunk) {
