@@ -124,6 +124,26 @@ class TopGroupsTest {
     }
   }
 
+  @Test
+  void topGroupsOfASmallSeriesTakeOneScan() throws Exception {
+    try (TestCluster cluster = TestCluster.start(3, 1)) {
+      cluster.executeSql("CREATE TABLE s (time timestamp, code int) WITH (time_column = 'time')");
+      Random random = new Random(1);
+      StringBuilder csv = new StringBuilder();
+      for (int row = 0; row < ROW_COUNT; row++) {
+        csv.append(
+            "2026-01-0%d 12:00,%d\n".formatted(1 + row % 4, (int) Math.pow(1800, random.nextDouble())));
+      }
+      cluster.copyCsv("s", csv.toString());
+
+      assertThat(
+              countRowsRead(
+                  cluster,
+                  "SELECT date_trunc('day', time), code, count(*) FROM s GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 5"))
+          .isEqualTo(ROW_COUNT);
+    }
+  }
+
   private static long countRowsRead(TestCluster cluster, String sql) throws Exception {
     String plan = cluster.queryRows("EXPLAIN (ANALYZE, FORMAT JSON) " + sql).getFirst();
     return Long.parseLong(plan.replaceFirst("(?s).*?\"rows_read\" ?: ?(\\d+).*", "$1"));

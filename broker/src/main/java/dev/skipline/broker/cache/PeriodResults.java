@@ -5,14 +5,10 @@ import com.google.common.hash.Hashing;
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expression.ColumnReference;
-import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TimeBucket;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.aggregate.StateType;
@@ -92,26 +88,14 @@ public final class PeriodResults {
    * @param countValues estimates the distinct values of the column with an ID
    */
   public Optional<List<Batch>> readGroups(IntToDoubleFunction countValues) {
-    List<Expression> keys = ((ScanOutput.Groups) query.output()).keys();
-    LongDomain times = window.findStoredTimes(query.table());
-    for (int index = 0; index < keys.size() && !times.isEmpty(); index++) {
-      Expression key = keys.get(index);
-      TimeBucket bucket =
-          key.type().getRepresentation() == Representation.LONG ? TimeBucket.of(key) : null;
-      if (bucket != null && bucket.column().equals(window.timeColumn())) {
-        double groupCount =
-            1 + times.measureLength() / bucket.findBucketTimes(times.bounds()[0]).measureLength();
-        for (ColumnReference column :
-            Expressions.collectColumns(
-                keys.stream().filter(other -> !other.equals(key)).toList(), List.of())) {
-          groupCount *= countValues.applyAsDouble(column.column());
-        }
-        List<Period> periods =
-            groupCount <= MAX_GROUP_COUNT ? listPeriods(bucket, times) : List.of();
-        return periods.isEmpty() ? Optional.empty() : Optional.of(readPeriods(periods, index));
-      }
+    SeriesShape shape = SeriesShape.matchQuery(query, countValues);
+    if (shape == null || shape.estimateGroupCount() > MAX_GROUP_COUNT) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    List<Period> periods = listPeriods(shape.bucket(), shape.times());
+    return periods.isEmpty()
+        ? Optional.empty()
+        : Optional.of(readPeriods(periods, shape.keyIndex()));
   }
 
   /** Returns the disjoint periods that lie within the window and have base parts. */

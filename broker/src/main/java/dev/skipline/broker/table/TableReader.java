@@ -6,6 +6,7 @@ import dev.skipline.broker.cache.GroupCollector;
 import dev.skipline.broker.cache.JoinInputs;
 import dev.skipline.broker.cache.PeriodResults;
 import dev.skipline.broker.cache.ResultCache;
+import dev.skipline.broker.cache.SeriesShape;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.IndexReader;
 import dev.skipline.broker.read.KeyedGrouper;
@@ -24,6 +25,7 @@ import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
+import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.AccessPlanner;
@@ -45,6 +47,12 @@ import org.jspecify.annotations.Nullable;
 /** Answers one table query from the cache, or else by executing its {@link AccessPlan}. */
 public final class TableReader {
   private static final int COLLECTED_MEMORY_DIVISOR = 8;
+
+  /** The limits of {@link #isSmallSeries}. Each segment of a bucket may return all its groups. */
+  private static final long MIN_SERIES_ROWS = 1 << 18;
+
+  private static final int MAX_SERIES_BUCKET_GROUPS = 1 << 14;
+  private static final int MIN_SERIES_GROUP_ROWS = 32;
 
   private final TableQuery query;
   private final QueryContext context;
@@ -200,9 +208,27 @@ public final class TableReader {
     if (!context.isCacheEnabled() || !PeriodResults.hasLargeStates(query.output())) {
       return Optional.empty();
     }
-    var statistics = new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context);
     return new PeriodResults(scanner, cache, query, other -> collectGroups(other, false))
-        .readGroups(columnId -> statistics.describeColumn(query.table(), columnId).distinctCount());
+        .readGroups(this::countValues);
+  }
+
+  private double countValues(int columnId) {
+    return new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context)
+        .describeColumn(query.table(), columnId)
+        .distinctCount();
+  }
+
+  /**
+   * Whether the groups are a time series that is cheap to merge. Most nodes lack each of its
+   * groups, so their truncated partials prove no group complete, and a top-N plan would scan at
+   * least twice.
+   */
+  private boolean isSmallSeries(List<PartRead> reads) {
+    SeriesShape shape =
+        PartRead.sumRows(reads) < MIN_SERIES_ROWS ? null : SeriesShape.matchQuery(query, this::countValues);
+    return shape != null
+        && shape.groupsPerBucket() <= MAX_SERIES_BUCKET_GROUPS
+        && shape.estimateGroupCount() * MIN_SERIES_GROUP_ROWS <= scanner.pruner().estimateRows(reads);
   }
 
   private List<Batch> readGroups(AccessPlan plan, boolean prunesGroups) {
@@ -242,6 +268,10 @@ public final class TableReader {
       GroupQuery groupQuery, RollupPlan rollups, List<PartRead> reads) {
     TopGroupsQuery top = TopGroupsQuery.matchQuery(groupQuery);
     if (top != null) {
+      if (groupQuery.groups().aggregates().stream().allMatch(AggregateStates::isCompact)
+          && isSmallSeries(reads)) {
+        return Optional.empty();
+      }
       return new TopGroupsReader(
               scanner,
               cache,

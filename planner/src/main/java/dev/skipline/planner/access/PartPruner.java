@@ -146,7 +146,7 @@ public record PartPruner(
   }
 
   /** Returns the rows in the chunks of {@code reads} that may match. */
-  long estimateRows(List<PartRead> reads) {
+  public long estimateRows(List<PartRead> reads) {
     return ScanTask.sumRows(pruneParts(reads, _ -> 0, new QueryStatistics()));
   }
 
