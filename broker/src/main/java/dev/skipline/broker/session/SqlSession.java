@@ -39,6 +39,7 @@ import dev.skipline.planner.binder.Parameters;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.sql.Query;
+import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlStatement;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -58,7 +59,7 @@ final class SqlSession implements Session {
 
   final SessionManager manager;
 
-  /** The user as of the login. {@link RunningStatement#getUser} has the current privileges. */
+  /** The user as of the login. {@link RunningStatement#getRights} has the current privileges. */
   final User loginUser;
 
   final SessionDatabase database;
@@ -328,9 +329,9 @@ final class SqlSession implements Session {
   private String executeCommand(SqlStatement.SessionCommand command) {
     switch (command) {
       case SqlStatement.SetSetting set ->
-          transaction.setValue(Setting.getByName(set.name()), set.value(), set.local());
+          setValue(Setting.getByName(set.name()), set.value(), set.local());
       case SqlStatement.SetTransaction set -> setValues(set.settings(), set.local());
-      case SqlStatement.ResetAll _ -> transaction.resetSettings();
+      case SqlStatement.ResetAll _ -> transaction.resetSettingsExceptRole();
       case SqlStatement.DiscardTemporary _ -> dropTemporaryTables();
       case SqlStatement.DiscardAll _ -> {
         dropTemporaryTables();
@@ -354,10 +355,33 @@ final class SqlSession implements Session {
       case SqlStatement.RollbackToSavepoint(String name) -> transaction.rollBackToSavepoint(name);
       case SqlStatement.CloseCursor(String name) -> cursors.closeCursor(name);
       case SqlStatement.NoOperation _ -> {}
+      case SqlStatement.Prepare _, SqlStatement.ExecutePrepared _ ->
+          throw SqlErrors.createUnsupportedError(
+              command.getTag() + " outside the simple query protocol");
       // The protocol layer holds the prepared statements and drops them itself.
       case SqlStatement.Deallocate _, SqlStatement.Show _ -> {}
     }
     return command.getTag();
+  }
+
+  private void setValue(Setting setting, @Nullable String value, boolean isLocal) {
+    // As in PostgreSQL, another session user ends SET ROLE.
+    if (setting == Setting.SESSION_AUTHORIZATION) {
+      transaction.setValue(Setting.ROLE, Setting.ROLE.getDefaultValue(), isLocal);
+    }
+    if (setting.selectsRole() && value != null && !value.equals(setting.getDefaultValue())) {
+      Settings settings = transaction.getSettings().withValue(setting, value);
+      try (RunningStatement statement =
+          statements.startStatement("SET ROLE", List.of(), 0, settings)) {
+        statement.logOnlyFailure();
+        var _ =
+            statement.runStep(() -> {
+              transaction.stageDefinition(statement.getContext());
+              return statement.getRights();
+            });
+      }
+    }
+    transaction.setValue(setting, value, isLocal);
   }
 
   private void dropTemporaryTables() {
@@ -439,7 +463,8 @@ final class SqlSession implements Session {
 
   private RunningStatement startStatement(
       String text, List<Constant> parameters, long parseMillis) {
-    lastStatement = statements.startStatement(text, parameters, parseMillis);
+    lastStatement =
+        statements.startStatement(text, parameters, parseMillis, transaction.getSettings());
     return lastStatement;
   }
 
@@ -512,7 +537,7 @@ final class SqlSession implements Session {
   public QueryStatistics getLastStatistics() {
     return lastStatement == null
         ? new QueryStatistics()
-        : lastStatement.getContext().getStatistics();
+        : lastStatement.getContext().getStatistics().redactFigures();
   }
 
   @Override
