@@ -42,3 +42,14 @@ Text keys, joins on the key, and a rollup that is bucketed like an index. A task
 ## Cached periods
 
 A series is computed in slices of at least 8 periods and 2^28 rows, each cached when it ends. A query that times out thus leaves less work to the next.
+
+## Balance
+
+With one bucket per node, the hash that picks a bucket's reader among its replicas gives some nodes three buckets and a third of them none, in every query.
+`BucketAssignment` finds a matching instead. Some buckets are then cached on a second node, since lookups keep the hash. Its gain was not measured.
+
+## Top N of a time series
+
+On 30 nodes with 2M rows an hour, 67 of the costliest 287 top-N queries with an hourly key scanned their window two to seven times, for 537 of their 729 CPU s. A node's bound applies to
+every group that it did not send, also to the hours that it does not store, so any truncation forced a second scan. A series with few groups per bucket now takes the full plan at once.
+The limits are estimates, and the gain was not measured there. Series by tower or host still take several scans; bounds per time bucket would serve them.

@@ -132,7 +132,8 @@ class TopGroupsTest {
       StringBuilder csv = new StringBuilder();
       for (int row = 0; row < ROW_COUNT; row++) {
         csv.append(
-            "2026-01-0%d 12:00,%d\n".formatted(1 + row % 4, (int) Math.pow(1800, random.nextDouble())));
+            "2026-01-0%d 12:00,%d\n"
+                .formatted(1 + row % 4, (int) Math.pow(1800, random.nextDouble())));
       }
       cluster.copyCsv("s", csv.toString());
 

@@ -225,10 +225,13 @@ public final class TableReader {
    */
   private boolean isSmallSeries(List<PartRead> reads) {
     SeriesShape shape =
-        PartRead.sumRows(reads) < MIN_SERIES_ROWS ? null : SeriesShape.matchQuery(query, this::countValues);
+        PartRead.sumRows(reads) < MIN_SERIES_ROWS
+            ? null
+            : SeriesShape.matchQuery(query, this::countValues);
     return shape != null
         && shape.groupsPerBucket() <= MAX_SERIES_BUCKET_GROUPS
-        && shape.estimateGroupCount() * MIN_SERIES_GROUP_ROWS <= scanner.pruner().estimateRows(reads);
+        && shape.estimateGroupCount() * MIN_SERIES_GROUP_ROWS
+            <= scanner.pruner().estimateRows(reads);
   }
 
   private List<Batch> readGroups(AccessPlan plan, boolean prunesGroups) {
