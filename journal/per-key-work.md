@@ -32,7 +32,17 @@ which every value missed the cache (27% of the profile). The threads of a scan t
 | By region, 12 million rows | 832 | 506 | 220, 274 |
 | All rows | 674 | 459 | 245 |
 
-Of the remaining 10 ns a row, appending takes a fifth, and listing the bits and coding the gaps a third.
+Those runs were not alternated. These were, on one thread without a scan, in ns per value to add and serialize 614,000 values, at a load average of 53:
+
+| Values | 70493c4b | Blocks from 16,384 values |
+|---|---|---|
+| One set, from a range of 40 million | 52.6, 47.2, 19.6 | 9.4, 10.1, 9.8 |
+| Twelve such sets | 18.2, 35.0, 23.2 | 17.4, 21.2, 19.7 |
+| Twelve histograms of 3,000 values ([below](#percentiles)) | 7.7, 9.9, 9.0 | 5.0, 4.0, 4.0 |
+
+With 84 values in a block, clearing and searching its bitmap cancelled the gain. Sets of up to 65,536 values now stay in their buffer and are radix-sorted: 13.8, 10.4 and 25.6 ns against 18.0, 20.7 and 25.2.
+
+Of the remaining 10 ns a row in the first query, appending takes a fifth, and listing the bits and coding the gaps a third.
 
 A split by value used a hash, so each value was decoded, scattered and coded again, and each task's sets were sparser than the original. Dense sets are now cut into stripes of 262,144
 integers by copying bytes. Sums and extremes beside a distinct count go to the first task, where before they forced a split by key, with one task for each day. Such groupings also skip

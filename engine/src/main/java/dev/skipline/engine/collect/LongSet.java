@@ -30,8 +30,8 @@ final class LongSet {
   /** A larger bitmap would miss the L2 cache, so {@link LongBlocks} replace it. */
   private static final int MAX_BITMAP_WORDS = 1 << 16;
 
-  /** Fewer values do not repay the lists of {@link LongBlocks}. */
-  private static final int MIN_BLOCKED_VALUES = 1 << 14;
+  /** Fewer values stay in the buffer, whose radix sort costs less than the lists of blocks. */
+  private static final int MIN_BLOCKED_VALUES = MAX_BUFFER_VALUES;
 
   private static final int MIN_VALUES_PER_BLOCK = 8;
 
