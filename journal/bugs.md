@@ -181,6 +181,9 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N290 | fixed: expressions are timed on a sample, and a build that far exceeds its prediction is stopped. A model tester found it. | LearningTest | none | |
 | N300 | [fixed](bugs/N300-unsent-shuffle-responses.md) | ResponseWindowTest | not rerun | |
 | N301 | [open](access-control.md): the cost of a query shows through a view. A model tester found it, and five leaks through errors, which are fixed. | AccessControlTest (one expected failure) | none | |
+| K35 | open, detected; [journal](backups.md) | RepositoryRaceTest (expected failure) | none | |
+| K36 | open; [journal](backups.md) | BackupStateTest (expected failure) | none | |
+| Ten faults of unreleased backups | [fixed](backups.md#faults-of-this-code) | RepositoryRaceTest, BackupProtocolTest, StoreLocationTest (seen failing; two faults have no test) | none | a few more listings per command |
 | K1 | fixed, except for two [undetectable rollbacks](bugs/K1-no-witness.md) | MemberChangeSimulationTest, RemovedMemberTest (both seen failing; two expected failures), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
 | K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |

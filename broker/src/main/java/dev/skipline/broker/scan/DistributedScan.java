@@ -37,7 +37,6 @@ import dev.skipline.storage.part.StoredFile;
 import dev.skipline.worker.read.ExchangeProtocol;
 import dev.skipline.worker.read.ReadProtocol;
 import dev.skipline.worker.read.StealProtocol;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -523,6 +522,7 @@ public final class DistributedScan
     statistics.addCount(Counter.DISK_BYTES, scanned.disk().byteCount());
     statistics.addCount(Counter.DISK_READS, scanned.disk().readCount());
     statistics.addCount(Counter.DISK_WAIT_NANOS, scanned.disk().waitNanos());
+    context.getRowReadLimit().addAcceptedRows(scanned.rowsRead());
   }
 
   private void acceptResult(List<ScanTask> tasks, ScanResult result) {
