@@ -42,7 +42,7 @@ public record KeyedPlan(
    */
   private static final int MAX_ROW_RATIO = 12;
 
-  private static final int MAX_CHEAP_ROW_RATIO = 3;
+  public static final int MAX_CHEAP_ROW_RATIO = 3;
 
   /** With fewer nodes, the sets of filtered rows cost less to merge than the index does to scan. */
   private static final int MIN_FILTERED_COUNT_BUCKETS = 64;
@@ -138,7 +138,8 @@ public record KeyedPlan(
             + plan.rollups().steps().stream()
                 .mapToLong(step -> pruner.estimateRows(step.reads()))
                 .sum();
-    if (plannedRowCount < MIN_ROW_COUNT) {
+    if (plannedRowCount < MIN_ROW_COUNT
+        || KeyLists.seeksRareValues(pruner, plan.indexFilter(), plan.remainingReads())) {
       return false;
     }
     boolean hasFilter =

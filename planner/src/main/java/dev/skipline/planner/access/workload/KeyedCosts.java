@@ -8,6 +8,7 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.AccessPlanner;
+import dev.skipline.planner.access.KeyLists;
 import dev.skipline.planner.access.KeyedPlan;
 import dev.skipline.planner.access.workload.ReadCosts.Scan;
 import dev.skipline.planner.access.workload.WorkloadLog.ProjectionUsage;
@@ -68,7 +69,13 @@ final class KeyedCosts {
                     (double) totals.readRowCount(),
                     scans.stream().mapToDouble(Scan::rowCount).sum());
     List<TemplateUsage> usages = new ArrayList<>();
-    if (savedNanos >= settings.getMinReadNanos() && !baseScans.isEmpty()) {
+    // A lookup reads few of its rows, and the index of its grouping key would read all of them.
+    boolean isLookup =
+        totals.abortedRowCount() == 0
+            && !KeyLists.countKeys(plan.indexFilter()).isEmpty()
+            && KeyedPlan.MAX_CHEAP_ROW_RATIO * totals.readRowCount()
+                < baseScans.stream().mapToDouble(Scan::rowCount).sum();
+    if (savedNanos >= settings.getMinReadNanos() && !baseScans.isEmpty() && !isLookup) {
       for (ColumnReference key : KeyedPlan.listKeys(table.schema(), groups)) {
         LookupTemplate template =
             LookupTemplate.of(

@@ -1,19 +1,16 @@
 package dev.skipline.planner.access.workload;
 
 import dev.skipline.core.expression.Expression.ColumnReference;
-import dev.skipline.core.filter.Filter;
-import dev.skipline.core.join.KeySet;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
-import dev.skipline.core.type.TypeKind;
 import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.access.Filters;
-import dev.skipline.planner.access.HashedKeys;
 import dev.skipline.planner.access.IndexPlan;
+import dev.skipline.planner.access.KeyLists;
 import dev.skipline.planner.access.LookupPolicy;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.workload.ReadCosts.Scan;
@@ -205,7 +202,7 @@ final class LookupCosts {
         && Filters.findDomain(plan.indexFilter(), schema.clusterColumnIds().getFirst()) != null) {
       return Map.of();
     }
-    Map<ColumnReference, Integer> keyCounts = countKeys(plan.indexFilter());
+    Map<ColumnReference, Integer> keyCounts = KeyLists.countKeys(plan.indexFilter());
     keyCounts
         .entrySet()
         .removeIf(entry ->
@@ -214,40 +211,6 @@ final class LookupCosts {
                 || (entry.getValue() > LookupPolicy.MAX_UNESTIMATED_KEYS
                     && (double) entry.getValue() * ColumnChunk.PAGE_ROWS * countDays()
                         > sumRows(searches) + sumRows(indexScans)));
-    return keyCounts;
-  }
-
-  private static Map<ColumnReference, Integer> countKeys(Filter filter) {
-    Map<ColumnReference, Integer> keyCounts = new HashMap<>();
-    switch (filter) {
-      case Filter.InDomain leaf -> {
-        int keyCount = HashedKeys.countKeys(leaf.domain());
-        if (leaf.column().type().kind() != TypeKind.BOOLEAN && keyCount > 0) {
-          keyCounts.put(leaf.column(), keyCount);
-        }
-      }
-      case Filter.Residual residual -> {
-        KeySet set = KeySet.match(residual.predicate());
-        ColumnReference column = set == null ? null : set.findColumn();
-        if (set != null && column != null) {
-          keyCounts.put(column, set.keys().size());
-        }
-      }
-      case Filter.And and ->
-          and.operands()
-              .forEach(operand ->
-                  countKeys(operand)
-                      .forEach((key, count) -> keyCounts.merge(key, count, Math::min)));
-      case Filter.Or or -> {
-        for (Filter operand : or.operands()) {
-          Map<ColumnReference, Integer> operandCounts = countKeys(operand);
-          if (operandCounts.isEmpty()) {
-            return operandCounts;
-          }
-          operandCounts.forEach((key, count) -> keyCounts.merge(key, count, Integer::sum));
-        }
-      }
-    }
     return keyCounts;
   }
 }

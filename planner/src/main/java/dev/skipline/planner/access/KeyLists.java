@@ -1,0 +1,92 @@
+package dev.skipline.planner.access;
+
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.join.KeySet;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.synopsis.SynopsisTable;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the columns in which a filter seeks a list of values. */
+public final class KeyLists {
+  /** Membership filters serve lists up to this length. */
+  private static final int MAX_PROBED_KEY_COUNT = 1024;
+
+  private KeyLists() {}
+
+  /**
+   * Whether {@code filter} seeks a few of the many values of a column. Membership filters then skip
+   * most pages of {@code baseReads}, which no estimate from synopses shows.
+   */
+  static boolean seeksRareValues(PartPruner pruner, Filter filter, List<PartRead> baseReads) {
+    Set<Integer> columnIds = new HashSet<>();
+    countKeys(filter)
+        .forEach((column, keyCount) -> {
+          if (keyCount <= MAX_PROBED_KEY_COUNT) {
+            columnIds.add(column.column());
+          }
+        });
+    pruner.table().schema().listLocatorColumnIds().forEach(columnIds::remove);
+    Part largest =
+        baseReads.stream()
+            .map(PartRead::part)
+            .max(Comparator.comparingLong(Part::rowCount))
+            .orElse(null);
+    if (columnIds.isEmpty() || largest == null) {
+      return false;
+    }
+    PartSynopses synopses =
+        pruner
+            .synopsisSource()
+            .loadSynopses(List.of(largest), columnIds, pruner.context())
+            .getFirst();
+    return columnIds.stream()
+        .anyMatch(id ->
+            synopses.getColumn(id).part() instanceof SynopsisTable part
+                && part.findValueSet(0) == null);
+  }
+
+  /**
+   * Returns the number of values of each column that {@code filter} restricts to a list, alone or
+   * with the lists of the other operands of an OR.
+   */
+  public static Map<ColumnReference, Integer> countKeys(Filter filter) {
+    Map<ColumnReference, Integer> keyCounts = new HashMap<>();
+    switch (filter) {
+      case Filter.InDomain leaf -> {
+        int keyCount = HashedKeys.countKeys(leaf.domain());
+        if (leaf.column().type().kind() != TypeKind.BOOLEAN && keyCount > 0) {
+          keyCounts.put(leaf.column(), keyCount);
+        }
+      }
+      case Filter.Residual residual -> {
+        KeySet set = KeySet.match(residual.predicate());
+        ColumnReference column = set == null ? null : set.findColumn();
+        if (set != null && column != null) {
+          keyCounts.put(column, set.keys().size());
+        }
+      }
+      case Filter.And and ->
+          and.operands()
+              .forEach(operand ->
+                  countKeys(operand)
+                      .forEach((key, count) -> keyCounts.merge(key, count, Math::min)));
+      case Filter.Or or -> {
+        for (Filter operand : or.operands()) {
+          Map<ColumnReference, Integer> operandCounts = countKeys(operand);
+          if (operandCounts.isEmpty()) {
+            return operandCounts;
+          }
+          operandCounts.forEach((key, count) -> keyCounts.merge(key, count, Integer::sum));
+        }
+      }
+    }
+    return keyCounts;
+  }
+}
