@@ -63,6 +63,22 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
   }
 
   @Test
+  void lookupOfAnotherColumnDoesNotScanTheIndex() throws Exception {
+    session.createTable(
+        "visits", "at timestamp, account bigint, device bigint, kind int", "time_column = 'at'");
+    session.loadQueryResult(
+        "visits",
+        "SELECT timestamp '2024-11-01' + n * interval '1 second', n % 9000, hashint4(n % 20000), n % 3 FROM generate_series(1, 40000) AS n");
+    session.executeOnSkipline("CREATE INDEX by_visitor ON visits (account) INCLUDE (device, kind)");
+    String sql =
+        "SELECT count(*) FROM (SELECT account FROM visits WHERE %s GROUP BY 1 HAVING count(*) > 1) AS accounts";
+    session.executeInEveryMode("SET skipline.distribution = always");
+    assertThat(session.listProjections(sql.formatted("kind = 1"))).containsExactly("by_visitor");
+    assertThat(session.listProjections(sql.formatted("device IN (5, 7)"))).isEmpty();
+    session.executeOnBoth("DROP TABLE visits");
+  }
+
+  @Test
   void bucketsFinishTheirGroups() throws Exception {
     for (String exchange : List.of("auto", "always")) {
       session.executeInEveryMode("SET skipline.distribution = " + exchange);

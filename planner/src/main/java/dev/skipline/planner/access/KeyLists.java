@@ -4,13 +4,17 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.join.KeySet;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.synopsis.Synopsis;
 import dev.skipline.storage.synopsis.SynopsisTable;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Finds the columns in which a filter seeks a list of values. */
@@ -48,8 +52,18 @@ public final class KeyLists {
             .getFirst();
     return columnIds.stream()
         .anyMatch(id ->
-            synopses.getColumn(id).part() instanceof SynopsisTable part
-                && part.findValueSet(0) == null);
+            synopses.getColumn(id).part() instanceof SynopsisTable part && hasManyValues(part));
+  }
+
+  /** A set of consecutive integers, or of one value, is stored as its extremes. */
+  private static boolean hasManyValues(SynopsisTable part) {
+    if (part.findValueSet(0) != null) {
+      return false;
+    }
+    Vector extremes = part.getExtremes(0);
+    return extremes instanceof LongVector numbers
+        ? (double) numbers.values()[1] - (double) numbers.values()[0] >= Synopsis.MAX_SET_SIZE
+        : extremes == null || !Objects.equals(extremes.getValue(0), extremes.getValue(1));
   }
 
   /**
