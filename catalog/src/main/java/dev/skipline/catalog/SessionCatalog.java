@@ -174,7 +174,7 @@ public final class SessionCatalog implements Catalog {
       SqlException reason =
           new SqlException(
               SqlState.ADMIN_SHUTDOWN,
-              "terminating connection because its temporary tables expired while the broker had no contact with the catalog");
+              "terminating connection because its temporary tables expired while the broker had no contact with the catalog, or a backup was restored");
       terminateSession.accept(reason);
       throw reason;
     }
@@ -210,7 +210,9 @@ public final class SessionCatalog implements Catalog {
     DefinitionLimits.checkChange(before, change);
     CatalogCommand command = new CatalogCommand.ChangeSchema(change);
     long timeMillis = System.currentTimeMillis();
-    TransactionRules.StepResult trial = TransactionRules.applyStep(before, command, timeMillis);
+    TransactionRules.StepResult trial =
+        TransactionRules.applyStep(
+            before, CatalogClient.authorizeCommand(command, authorizations), timeMillis);
     boolean isTemporary =
         createsTemporaryTable(change)
             || TransactionStep.listChangedTables(before, trial.state()).stream()

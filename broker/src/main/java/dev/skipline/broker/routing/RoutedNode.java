@@ -35,6 +35,7 @@ public final class RoutedNode {
   private long nextStallHedgeNanos = System.nanoTime();
   private volatile double sustainedUtilization;
   private volatile double excessPenalty = 1;
+  private volatile double meanUtilization;
   private volatile double meanWarmth;
 
   RoutedNode(int id, NodeAddress address, RpcClient client) {
@@ -129,7 +130,7 @@ public final class RoutedNode {
       sendProbeIfDue(nowNanos);
       return 2 * UNHEALTHY_COST;
     }
-    if (isSlow() && tryBeginProbe(nowNanos)) {
+    if ((delayMeter.getPenalty() > 1 || load.isReplaying()) && tryBeginProbe(nowNanos)) {
       // It gets few requests, so probes must show whether it still is.
       var _ =
           startProbe()
@@ -162,9 +163,14 @@ public final class RoutedNode {
   double estimateLoadCost(long nowNanos) {
     ReadProtocol.NodeLoad reported = load;
     double freshness = getFreshness(nowNanos);
-    return (RoutingPolicy.IDLE_UTILIZATION + reported.utilization() * freshness)
+    double delayPenalty = delayMeter.getPenalty();
+    // A slow node's CPU use is low because it is starved or avoided.
+    double utilization =
+        Math.max(
+            reported.utilization() * freshness, meanUtilization * Math.min(1, delayPenalty - 1));
+    return (RoutingPolicy.IDLE_UTILIZATION + utilization)
         * (1 + 0.5 * requestsInFlight.get() / reported.coreCount())
-        * delayMeter.getPenalty()
+        * delayPenalty
         * excessPenalty;
   }
 
@@ -188,10 +194,17 @@ public final class RoutedNode {
    * to the CPU use would let a node exceed its peers by the whole preference for a home replica.
    */
   void updateExcessPenalty(double meanUtilization) {
+    this.meanUtilization = meanUtilization;
     double ratio =
         (RoutingPolicy.IDLE_UTILIZATION + sustainedUtilization)
             / (RoutingPolicy.IDLE_UTILIZATION + meanUtilization);
     excessPenalty = Math.clamp(Math.pow(ratio, 6), 1, RoutingPolicy.MAX_EXCESS_PENALTY);
+  }
+
+  /** Returns whether the node is slow, or a hot spot whose cores are far busier than the disks. */
+  boolean isShortOfCpu(double diskUtilization) {
+    return (excessPenalty >= RoutingPolicy.MAX_EXCESS_PENALTY || isSlow())
+        && Math.max(sustainedUtilization, meanUtilization) > 2 * diskUtilization;
   }
 
   /** Opens the connection if necessary, and records whether the node answers, and its load. */

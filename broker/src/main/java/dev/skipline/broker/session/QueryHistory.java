@@ -76,17 +76,20 @@ final class QueryHistory {
                     streamRunning(),
                     IntStream.range(0, CAPACITY).mapToObj(finished::get).filter(Objects::nonNull))
                 .filter(record -> caller.mayAccess(record.user()))
-                .map(QueryHistory::describeRecord));
+                .map(record -> describeRecord(record, caller.isAdministrator())));
   }
 
-  private static List<@Nullable Object> describeRecord(QueryRecord record) {
-    List<@Nullable Object> row = new ArrayList<>(listLeadingColumns(record));
-    row.addAll(record.statistics().getElapsedTime().listFigures().values());
+  private static List<@Nullable Object> describeRecord(
+      QueryRecord record, boolean isAdministrator) {
+    QueryStatistics statistics =
+        isAdministrator ? record.statistics() : record.statistics().redactFigures();
+    List<@Nullable Object> row = new ArrayList<>(listLeadingColumns(record, statistics));
+    row.addAll(statistics.getElapsedTime().listFigures().values());
     return row;
   }
 
-  private static List<@Nullable Object> listLeadingColumns(QueryRecord record) {
-    QueryStatistics statistics = record.statistics();
+  private static List<@Nullable Object> listLeadingColumns(
+      QueryRecord record, QueryStatistics statistics) {
     StageProfile.Request slowest = statistics.findSlowestRequest().orElse(null);
     String state =
         switch (record.sqlState()) {

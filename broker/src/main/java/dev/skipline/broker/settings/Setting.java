@@ -40,6 +40,8 @@ public enum Setting {
       "max_identifier_length", String.valueOf(SqlLimits.MAX_IDENTIFIER_LENGTH), false),
   MAX_INDEX_KEYS("max_index_keys", String.valueOf(SqlLimits.MAX_KEY_COLUMNS), false),
   PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", false),
+  /** Each statement checks that the user is a member of this role. */
+  ROLE("role", "none", false, SettingValues::parseText),
   /** Has no effect, because tables have no row security policies. */
   ROW_SECURITY("row_security", "on", false, SettingValues::parseSwitch),
   SEARCH_PATH("search_path", "\"$user\", public", false, SettingValues::parseSearchPath),
@@ -47,6 +49,8 @@ public enum Setting {
   /** The PostgreSQL version whose syntax and catalog columns clients may assume. */
   SERVER_VERSION("server_version", "15.0 (Skipline)", true),
   SERVER_VERSION_NUM("server_version_num", "150000", false),
+  /** Empty for the user of the login. Each statement checks that this user has ADMIN. */
+  SESSION_AUTHORIZATION("session_authorization", "", false, SettingValues::parseText),
   CACHE("skipline.cache", "on", false, SettingValues::parseSwitch),
   DISTRIBUTION("skipline.distribution", "auto", false, SettingValues::parseDistribution),
   LOAD_ID("skipline.load_id", "", false, SettingValues::parseText),
@@ -103,6 +107,11 @@ public enum Setting {
 
   public String getSqlName() {
     return sqlName;
+  }
+
+  /** Whether it selects the role whose privileges apply. */
+  public boolean selectsRole() {
+    return this == ROLE || this == SESSION_AUTHORIZATION;
   }
 
   public String getDefaultValue() {

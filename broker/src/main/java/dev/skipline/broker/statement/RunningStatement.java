@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.broker.querylog.QueryRecord;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.Settings;
+import dev.skipline.core.access.AccessControl;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
@@ -25,6 +28,7 @@ import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -56,7 +60,9 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private @Nullable SharedSnapshot snapshot;
 
   /** Current even if the snapshot is that of an earlier statement. */
-  private @Nullable User user;
+  private @Nullable Rights rights;
+
+  private int featureLevel;
 
   private @Nullable BatchCursor cursor;
   private @Nullable Runnable resultCloser;
@@ -183,7 +189,8 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
             .addCount(QueryStatistics.Counter.CATALOG_READ_NANOS, System.nanoTime() - readNanos);
       }
       try {
-        user = owner.resolveUser(latest.snapshot.getUsers());
+        featureLevel = latest.snapshot.getFeatureLevel();
+        rights = resolveRights(latest.snapshot);
         snapshot = owner.chooseSnapshot(latest);
       } finally {
         latest.releaseReference();
@@ -202,12 +209,51 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     }
   }
 
-  /** Returns the session's user as of this statement, so that a revoked privilege ends at once. */
-  public User getUser() {
-    if (user == null) {
+  private Rights resolveRights(Snapshot latest) {
+    Rights login =
+        new Rights(owner.resolveUser(latest.getUsers()), latest.getUsers(), latest.getNamespace());
+    return selectRole(login, settings);
+  }
+
+  /** Throws unless the user may act as the roles that {@code changed} selects. */
+  public void checkRoleSettings(Settings changed) {
+    var _ = selectRole(getRights().resolveUser(owner.getLoginUser().name()), changed);
+  }
+
+  private Rights selectRole(Rights login, Settings selection) {
+    Optional<String> userName = selection.findRoleName(Setting.SESSION_AUTHORIZATION);
+    Optional<String> roleName = selection.findRoleName(Setting.ROLE);
+    if (featureLevel < AccessControl.FEATURE_LEVEL
+        && (userName.isPresent() || roleName.isPresent())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "acting as another role needs `skipline admin finalize-upgrade`");
+    }
+    if (userName.isPresent() && !userName.get().equals(login.getUser().name())) {
+      login.checkPrivilege(User.Privilege.ADMIN);
+    }
+    Rights session = userName.map(login::switchRole).orElse(login);
+    return roleName.map(session::switchRole).orElse(session);
+  }
+
+  /**
+   * Returns the rights of the session's role as of this statement, so that a revocation applies at
+   * once.
+   */
+  public Rights getRights() {
+    if (rights == null) {
       var _ = getSnapshot();
     }
-    return requireNonNull(user);
+    return requireNonNull(rights);
+  }
+
+  /** Returns the role of SET ROLE, or else the session's user. */
+  public User getUser() {
+    return getRights().getUser();
+  }
+
+  public String getSessionUserName() {
+    return settings.findRoleName(Setting.SESSION_AUTHORIZATION).orElse(owner.getLoginUser().name());
   }
 
   /**
@@ -215,10 +261,36 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
    * the commit of its change must check again.
    */
   public Authorization authorizeChange(User.@Nullable Privilege privilege) {
+    Rights current = getRights();
     if (privilege != null) {
-      getUser().checkPrivilege(privilege);
+      current.checkPrivilege(privilege);
     }
-    return Authorization.of(getUser(), privilege);
+    return createAuthorization(privilege, null);
+  }
+
+  /** Like {@link #authorizeChange}, for a change that grants or ownership can allow. */
+  public Authorization authorizeRequirements(List<Requirement> requirements) {
+    requirements.forEach(getRights()::checkRequirement);
+    if (featureLevel >= AccessControl.FEATURE_LEVEL) {
+      return createAuthorization(null, requirements);
+    }
+    // Without grants, only a cluster-wide privilege can have met them.
+    return authorizeChange(
+        requirements.stream()
+            .map(Requirement::getClusterPrivilege)
+            .max(Comparator.naturalOrder())
+            .orElse(User.Privilege.ADMIN));
+  }
+
+  private Authorization createAuthorization(
+      User.@Nullable Privilege privilege, @Nullable List<Requirement> requirements) {
+    User login = owner.getLoginUser();
+    return new Authorization(
+        login.name(),
+        login.id(),
+        privilege,
+        getUser().hasSameIdentity(login) ? null : getUser().name(),
+        requirements);
   }
 
   public long getLoadVersion() {

@@ -33,6 +33,9 @@ public final class RadixAggregation implements AutoCloseable {
 
   private static final int BATCH_BYTES = 256 << 10;
 
+  /** A cell of fixed-width states with this size is not worth copying into a larger batch. */
+  private static final int MIN_SOLE_CELL_BYTES = 8 << 10;
+
   /** A thread with a smaller buffer leaves the partitions to the others. */
   private static final long MIN_SHARED_BYTES = 4 << 20;
 
@@ -61,7 +64,7 @@ public final class RadixAggregation implements AutoCloseable {
   /**
    * Creates an aggregation of {@code output}, a {@code Groups} or {@code MergedGroups} with keys.
    *
-   * @param compactsText whether cells may hold text in the forms of protocol 5
+   * @param compactsText whether cells may hold text and numbers in the forms of protocol 5
    */
   public RadixAggregation(ScanOutput output, boolean compactsText, MemoryBudget budget) {
     this.compactsText = compactsText;
@@ -143,7 +146,7 @@ public final class RadixAggregation implements AutoCloseable {
 
   private void aggregatePartitions(Round started) {
     List<PackedRows> cells = new ArrayList<>();
-    try (PartitionAggregator aggregator = new PartitionAggregator(this)) {
+    try (PartitionAggregator aggregator = new PartitionAggregator(this, false)) {
       while (true) {
         int partition = started.nextPartition.getAndIncrement();
         if (partition >= PackedRows.PARTITION_COUNT) {
@@ -154,7 +157,12 @@ public final class RadixAggregation implements AutoCloseable {
             partition,
             cellRows,
             partial -> {
-              cells.add(packCell(partition, partial, compactsText));
+              PackedRows cell = packCell(partition, partial, compactsText);
+              if (cellRows == CELL_ROWS && cell.getByteCount() >= MIN_SOLE_CELL_BYTES) {
+                addResult(cell.batch());
+                return;
+              }
+              cells.add(cell);
               if (PackedRows.sumBytes(cells) >= BATCH_BYTES) {
                 drainCells(cells);
               }
@@ -169,12 +177,18 @@ public final class RadixAggregation implements AutoCloseable {
 
   PackedRows packCell(int partition, Batch partial, boolean usesCompactText) {
     return RowPacker.packCell(
-        partition, partial.rowCount(), keyWords.toCellColumns(partial, usesCompactText));
+        partition,
+        partial.rowCount(),
+        keyWords.toCellColumns(partial, usesCompactText),
+        usesCompactText);
   }
 
   private void drainCells(List<PackedRows> cells) {
-    Batch packed = PackedRows.concatenateCells(cells);
+    addResult(PackedRows.concatenateCells(cells));
     cells.clear();
+  }
+
+  private void addResult(Batch packed) {
     budget.reserveBytes(packed.estimateBytes());
     synchronized (this) {
       results.add(packed);
@@ -195,7 +209,7 @@ public final class RadixAggregation implements AutoCloseable {
    * buffer, one partition at a time. Closing the cursor closes this aggregation.
    */
   public BatchCursor openGroups(RadixBuffer buffer, boolean isFinal) {
-    PartitionAggregator aggregator = new PartitionAggregator(this);
+    PartitionAggregator aggregator = new PartitionAggregator(this, false);
     Queue<Batch> batches = new ArrayDeque<>();
     return new BatchCursor() {
       private int nextPartition;

@@ -14,6 +14,7 @@ import dev.skipline.engine.exchange.OutputSpace;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.exchange.TaskOutput;
 import dev.skipline.engine.partition.PackedRows;
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.spill.SpillSpace;
@@ -75,7 +76,8 @@ final class RetainedResults {
   }
 
   /** Returns a reply body with {@code result} itself if it is small, otherwise with a reference. */
-  ReadProtocol.Body packResult(ScanResult result, long maxInlineBytes, NodeTask producer) {
+  ReadProtocol.Body packResult(
+      ScanResult result, ScanOutput output, long maxInlineBytes, NodeTask producer) {
     long[] partialBytes = new long[result.partials().size()];
     long byteCount = 0;
     for (int i = 0; i < partialBytes.length; i++) {
@@ -95,10 +97,15 @@ final class RetainedResults {
       discardResult(resultId);
       throw failure;
     }
-    boolean hasLargeGroup =
-        PartialPartitioner.hasLargeGroup(result.partials().stream().flatMap(List::stream).toList());
+    List<Batch> partials = result.partials().stream().flatMap(List::stream).toList();
     return new ReadProtocol.RetainedResult(
-        resultId, partialBytes, hasLargeGroup, result.statistics());
+        resultId,
+        partialBytes,
+        PartialPartitioner.hasLargeGroup(partials),
+        result.statistics(),
+        null,
+        0,
+        PartialPartitioner.hasDenseSets(output, partials));
   }
 
   /**
@@ -132,7 +139,8 @@ final class RetainedResults {
           false,
           statistics,
           output.getBucketBytes(),
-          output.getSpilledBytes());
+          output.getSpilledBytes(),
+          false);
     } finally {
       if (!isRetained) {
         entry.close();
@@ -234,7 +242,9 @@ final class RetainedResults {
   private TaskOutput getOutput(Entry entry, ExchangeProtocol.PageRequest request) {
     GroupMerge merge = request.merge();
     synchronized (entry) {
-      if (entry.result != null) {
+      // A repeated scan that had to spill is partitioned by key before its first pull.
+      if (entry.result != null
+          || (merge != null && merge.valueBucketCount() != entry.valueBucketCount)) {
         try {
           // A local reader that is canceled or preempted must not destroy what other tasks read.
           return entry
@@ -246,28 +256,37 @@ final class RetainedResults {
           throw failure;
         }
       }
-      if (merge != null && merge.valueBucketCount() != entry.valueBucketCount) {
-        // Only a repeated scan that had to spill is partitioned before its first pull.
-        throw new SqlException(
-            SqlState.OUT_OF_MEMORY, "distinct values exceed the memory of a storage node");
-      }
       return requireNonNull(entry.output);
     }
   }
 
   private TaskOutput partitionResult(Entry entry, GroupMerge merge) {
+    try (TaskOutput byKey = entry.output) {
+      TaskOutput output = new TaskOutput(outputSpace, entry.task.getMemory(), Long.MAX_VALUE);
+      entry.output = output;
+      entry.valueBucketCount = merge.valueBucketCount();
+      if (byKey == null) {
+        moveResult(entry, merge, output);
+      }
+      for (PageRange range = PageRange.ALL; byKey != null && !range.isEmpty(); ) {
+        TaskOutput.Page page = byKey.readPage(range, ReadProtocol.MAX_INLINE_BYTES);
+        joinCells(page.cells())
+            .forEach(cells -> merge.packPartial(cells).forEach(output::addPacked));
+        range = page.next();
+      }
+      output.seal();
+      return output;
+    }
+  }
+
+  private static void moveResult(Entry entry, GroupMerge merge, TaskOutput output) {
     Deque<Batch> partials = new ArrayDeque<>();
     requireNonNull(entry.result).partials().forEach(partials::addAll);
     entry.result = null;
-    TaskOutput output = new TaskOutput(outputSpace, entry.task.getMemory(), Long.MAX_VALUE);
-    entry.output = output;
-    entry.valueBucketCount = merge.valueBucketCount();
     for (Batch partial = partials.pollFirst(); partial != null; partial = partials.pollFirst()) {
       List<Batch> packed = merge.packPartial(partial);
       entry.task.getMemory().releaseBytes(partial.estimateBytes());
       packed.forEach(output::addPacked);
     }
-    output.seal();
-    return output;
   }
 }
