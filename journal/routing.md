@@ -11,7 +11,7 @@ the data asks for the same replica every time, since reading all three triples t
 A replica's cost is its reported CPU use, times a factor for requests in flight, times a penalty once its
 latency is twice the cluster's. The factors multiply so that a preference is relative: an additive bonus would
 allow a large imbalance on a lightly loaded cluster. Latency is needed beside CPU because a node starved by
-another process reports little CPU use and would attract work.
+another process reports little CPU use and would attract work. [work-stealing.md](work-stealing.md) has the later form of that penalty.
 
 ## Four policies
 
