@@ -10,6 +10,7 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.worker.read.ReadProtocol.ArrayReference;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,13 +29,14 @@ class ArrayCacheTest {
     return cache.acquireArrays(
         List.of(
             new ArrayReference(
-                digest, keys.estimateBytes(), RecordCodec.encode(Vector.class, keys))),
+                digest, keys.estimateBytes(), RecordCodec.encode(Vector.class, keys), null)),
+        Map.of(),
         task);
   }
 
   private boolean isCached(String digest) {
     try (ArrayCache.Lease lease =
-        cache.acquireArrays(List.of(new ArrayReference(digest, 0, null)), task)) {
+        cache.acquireArrays(List.of(new ArrayReference(digest, 0, null, null)), Map.of(), task)) {
       return lease.getMissingDigests().isEmpty();
     }
   }
