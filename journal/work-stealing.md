@@ -67,6 +67,8 @@ These changes were not measured by themselves:
 - On 300 machines, many slow queries hedged most of their requests after a slow catalog read, so their broker had stalled. Silence no longer includes the lateness of the broker's own timer, and hedges skip nodes that have just fallen silent.
 - Hedging took 11% of those brokers. Each reply scanned all running requests, each exchange task all sources, and each connection copied its calls 40 times a second. A task now lists its requests, and the other checks run once per interval.
 - A restarted node got queries while it warmed up if the others were not warm either, as in a rolling restart. It now gets none.
+  Through the restart of one node and the start of a second one's, without loads, none of 2,400 statements failed. Nine of the driver's took 0.3 to 1.4 s, all with 23 CPU ms or more.
+  Directly after a restart of all nodes, none of 142 long scans was refused.
 - A disk use of 1% made a home replica ten times cheaper, which no CPU load could outweigh. Care traffic on the half slice had a node at 1.6 times the mean, and this is a guess at the cause. A home that is short of CPU now loses that factor.
 
 ## Elections
