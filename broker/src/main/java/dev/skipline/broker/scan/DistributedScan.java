@@ -37,7 +37,6 @@ import dev.skipline.storage.part.StoredFile;
 import dev.skipline.worker.read.ExchangeProtocol;
 import dev.skipline.worker.read.ReadProtocol;
 import dev.skipline.worker.read.StealProtocol;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
