@@ -17,8 +17,8 @@ Local figures are single runs on one storage node with 4 cores, on a machine wit
 | **A covering index, read by bucket** | Chosen. A bucket has the same keys and nodes on all days. The same files serve lookups, and any filter or aggregate on their columns. |
 | **Cached final groups of each day** | Chosen for time series of distinct counts and percentiles (`PeriodResults`). It needs no stored data, and cannot serve a count over several days. |
 
-A task cuts its bucket into key ranges by the segments' chunk bounds, so the groups of a range stay in the cache. `RunAggregator` numbers the runs of equal keys
-where the key is the only group key. Rows that the index lacks are shuffled by the index's hash, so one late load does not disable the plan.
+A task cuts its bucket into key ranges by the segments' chunk bounds, so the groups of a range stay in the cache. `RunAggregator` looks up one group per run of
+rows with equal keys. Rows that the index lacks are shuffled by the index's hash, so one late load does not disable the plan.
 
 | CPU ms on 40M rows | Base layout | Ranges with a hash table | With `RunAggregator` |
 |---|---|---|---|
@@ -35,9 +35,12 @@ where the key is the only group key. Rows that the index lacks are shuffled by t
 
 `KeyedCosts` assumes 12 ns a row and a saving of 30. The saving is a quarter of the cost on 300 nodes, and was not measured there.
 
+In the blend at 100 queries/s, from nothing learned, the index was chosen within 30 s and covered 8 days within 45. The aggregate of aggregates then took 11 to 12 ns per index row:
+a quarter to find groups, a fifth to find runs, and a tenth to copy and verify blocks.
+
 ## What remains
 
-Text keys, joins on the key, and a rollup that is bucketed like an index. A task has no second attempt on another replica's files: the statement falls back to the exchange.
+Text keys, joins on the key, and a rollup that is bucketed like an index. A task that cannot read a file is not repeated on another replica: the statement falls back to the exchange.
 
 ## Cached periods
 
