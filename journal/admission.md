@@ -72,3 +72,79 @@ Throughput holds at three times the capacity, partly because cheap queries are p
 connections filled with waiters, who could stay for 10 s. They now leave after three times the target wait. Beside the heavy user,
 a scan never found an idle core and so ran on one thread instead of four; it now also takes cores from long requests of other
 groups. Both explanations come from the code, not from a profile.
+
+## The second design: no broker queue for cores or disks
+
+The seven classes above were replaced. With the blend on `bin/rehearsal` at 300 queries/s they refused 117 to 265 of 7,500 queries while 7 to 8
+of the 16 storage cores were busy. On 300 nodes, slow machines held the short window's slots, and short queries were refused while queries that later
+timed out kept 84% of the CPU.
+
+### Why half of the cores idled
+
+The guesses were the cost estimates, the limit of six statements with large state, and waits for shared results. All were wrong: the refused
+statements had waited in the medium class, and the slow ones had spent two thirds of their time on one node. A first build without the classes refused
+nothing, but still used only 8 cores, and its slow statements waited 1.3 to 3.5 s for a core. Sampling each node's cores every second showed why:
+
+| Busy cores of the four nodes, sorted in each second, mean of 25 s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 70493c4 | 0.4, 1.4, 3.3, 3.8 | 0.4, 1.3, 3.1, 3.7 | 0.5, 1.6, 3.5, 3.7 |
+| This design, with the routing and stealing of work-stealing.md | 2.5, 2.7, 2.8, 3.0 | 3.3, 3.4, 3.4, 3.5 | 2.6, 2.7, 2.8, 3.0 |
+
+Routing kept two nodes nearly idle, and admission, which weighed each node's load by its requests, took the other two for the cluster. The likely cause,
+by reading, is the old penalty for slow replies: it had no bound, and a node that it excluded answered only its remaining long requests, which raised it
+further. With three replicas on four nodes, any two nodes hold all the data. The penalty was not tested alone, and neither was why b457c9a suffered less.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| One broker queue by cost, with a window | Not built. Every broker fills its own window, and a slow node holds slots while others idle. |
+| Nodes refuse requests | Not built. A refusal would cost a request to each of 300 nodes, and the busiest node would decide. |
+| Nodes report their backlog, and brokers predict waits | Not built. It needs a model of the scheduler per group and resource, and estimates that are right. |
+| **Nodes serve the smallest statement first; brokers refuse from the smallest size that has waited too long** | Chosen. A measured wait includes all other brokers, groups and background work. |
+
+docs/workloads.md has the rules. Only memory still has queues on the broker, now charged by bytes.
+
+### What went wrong on the way
+
+- The cutoff collapsed, and 13 to 59% of the short queries were refused in every 10 s. The last usage report of a refused statement arrived after its estimate was reset, so
+  it looked tiny and overdue. The estimate now stays with the listener, and the cutoff halves at most every 200 ms.
+- Sizes counted the time for which a thread held a core, so a pause could demote a lookup behind the backlog. They now count CPU time. Found by reading.
+- Some short queries cost as much as the long ones at the cutoff: a day's aggregate of per-subscriber aggregates takes about as long as a month's scan. No rule by
+  cost alone can serve 99.9% of them, hence the discount for statements over at most two days.
+- A short aggregate waited for cached partials that a month's scan owned, and so inherited its rank. It now scans them itself. Found by reading.
+- On 30 nodes, statements were refused after 8.6 core-seconds each, a quarter of all CPU, and the statements that waited for their results began the same work again.
+  A running statement may now wait 150 times its service, not 20, and later stages precede new scans. Another run refused 16 lookups in one second at
+  44% mean CPU use, so saturation must now last for seconds. Neither change was measured on the rehearsal or on 30 nodes. On one node of two cores of a busy machine, one run each, refused statements took 9% of the CPU
+  before and 17% after, so the longer wait may not have reduced the waste.
+
+### Measurements
+
+`bin/rehearsal`, tuning templates, learning off, one broker, a 15 s client timeout, three runs on an otherwise idle virtual machine of 32 cores; its host delayed the
+second and third. The new build has all changes but the last item above, and also the new routing and operators, so its gain is not admission's alone. "Short" is every class with the 1 s limit.
+
+| Traffic | Figure | 70493c4 | New |
+|---|---|---|---|
+| Blend, 300/s, 25 s | Refused of 7,530 | 34, 200, 658 | 0, 0, 0 |
+| | Short p99 of the answered, ms | 240, 1,192, 1,572 | 93, 161, 100 |
+| Blend, 600/s, 20 s | Short refused; long refused | | 0, 4, 3 of 8,694; 54, 149, 103 of 3,427 |
+| | Short p99, ms; busy cores | | 259, 397, 334; 15.0, 13.4, 13.7 |
+| Blend, 150/s, plus 150 uncached month scans a second for 20 s, same user | Short refused or over 1 s, of about 3,000 in 28 s | 17, 38, 26 | 18, 20, 31 |
+| | Short p99 in the 7 s after those, ms | 163, 56, 132 | 142, 144, 177 |
+| | Month scans answered, of 2,958; their p99, s | 1,009, 1,000, 771; 8.0, 12.5, 9.1 | 868, 909, 666; 4.9, 4.6, 6.1 |
+| Blend, 150/s, beside another user's 40 clients of the costliest template | The blend's refusals, of 2,228 | 148, 117, 121 | 0, 0, 0 |
+| | Its short p99, ms; alone | 1,070, 125, 63; 74, 57, 123 | 132, 142, 145; 131, 142, 143 |
+| Blend, 600/s, in the first 30 s of learning | Cores of builds and loads | | 1.7, 1.9, 1.8 |
+| | Short p99 in the worst 10 s, ms | | 400, 527, 507 |
+
+The old build's figures at 150/s come from an earlier session on the same kind of machine. In it, the new admission alone, with the old routing, was worse
+than the classes under the month scans: it refused 88 to 124 short queries.
+
+### What stands in the way
+
+- **99.9% of short queries under overload is missed:** about 99% succeeded within 1 s. The rest are a day's large groupings and a week's dashboards that
+  cost as much as a cheap month scan.
+- A quarter to a third of the CPU under those month scans went to statements that were refused later. Their size was unknown until they had used it.
+- Overload of disks uses the same detector, but was not measured. Neither were more than four brokers. Brokers do not share their memory queues, so with many
+  of them only the nodes' spilling and revocation bound the memory.
+- Cores, task slots, disks and memory still have separate queues on a node. Cores and slots share the statement's size; RPC threads are outside all of them.

@@ -37,3 +37,15 @@ With 30 clients sending each of 48 huge statements at once to a broker with a 1 
 (`-Dcancellation.clientCount=30`, one run at load average 30 to 65), the last client ended within a second of its 300 ms
 timeout for 46 statements, after 1.05 s for one, and after 2.8 s for `translate` of million-character strings. Before
 preemption the worst was 4.6 s, in other runs.
+
+## Statement sizes
+
+Least attained service per request had two faults. A statement of hundreds of short tasks never looked long, and equal long scans all
+advanced together, so under overload all held memory and all were late. A request now carries its statement's used and expected CPU time per node.
+The run queue has five levels of that size, and each level runs its statements to completion, smallest first. admission.md has the measurements.
+
+Eight levels failed a test of workload groups: weights apply within a level, so a heavy group's statement lost its share once it sank below the
+others. All long statements therefore share the last level.
+
+Loads and builds run outside the scheduler at a low kernel priority, which gives them a tenth of a contended core. While they are runnable, long statements now
+leave them up to a quarter of the cores. Short ones still take every core, and the kernel preempts the builds for them.
