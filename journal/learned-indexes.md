@@ -30,17 +30,46 @@ and 4 µs a column. If a quarter of the pages were read, they tell nothing, and 
 | **Include by saving per byte, and judge the build of the whole index** | Chosen. The ratio does not depend on how long the traffic has run. |
 | A fixed share of the budget per key | Not built. Per byte, the subscriber's columns save more than a locator on a unique key. |
 
-Existing indexes, new locators and column sets fill three quarters of the budget by saving per byte, and the first that does not fit sets the price. The price has a floor,
-so that `SELECT *` by a unique key gets no copy of the table. In the care mix, the first index on the subscriber had the nine columns of its four templates.
+Existing indexes, their other days, new locators and column sets fill three quarters of the budget by saving per byte, one age class at a time, and the first that does not fit
+sets the price. The price has a floor, so that `SELECT *` by a unique key gets no copy of the table. In the care mix, the first index on the subscriber had the nine columns of its four templates.
 
 Later columns need a wider index. The planner takes the best index for the days and loads that it covers, and plans the rest again, so the old one serves meanwhile. The
 builder gives the old one no day that the wider one is to cover.
 
 ## When to build
 
-The rate of a key's lookups is known long before they have cost a build. `IndexForecast` multiplies the logged saving by the square root of a quarter of the query count,
-by at most 16, and by no more than the half-life over the time since the index was first considered. The last bound keeps a small cluster from building what would take hours to repay.
-The price is that a burst of a thousand lookups that never recurs can cause builds of 16 times its own cost.
+The rate of a key's lookups is known long before they have cost a build. `IndexForecast` multiplies the logged saving by the square root of the query count, by at most 32,
+and by no more than four half-lives over the time since the index was first considered. The last bound keeps a small cluster from building what would take a day to repay.
+The price is that a burst of a thousand lookups that never recurs can cause builds of 32 times its own cost.
+
+## On nine nodes
+
+11.9M rows, three replicas, the care mix, with a first version of the selector. The run with indexes had a load every 20 s, and the indexes lagged by up to 30 s. Nodes contacted
+are the means of a few sampled queries.
+
+| Template | Nodes without learning | With |
+|---|---|---|
+| A subscriber's recent calls | 3.7 | 1.5 |
+| A device's history | 4.5 | 1.8 |
+| An absent device | 3.3 | 1.5 |
+| Who called a number | 4.3 | 2.4 |
+
+## What the first version got wrong
+
+On 30 nodes with 1.9 billion rows, after eight minutes of the blend at 300 queries/s, covered lookups contacted 2.3 nodes and cost 1.3 ms. But most were not covered, and contacted
+11 to 28 nodes for 5 to 55 ms. The changes below were not measured at that size.
+
+| Observation | Cause | Now |
+|---|---|---|
+| The subscriber's index had only four small columns. | Probably the price of a byte: it was set as if every item covered nearly all days, and the disks limited the budget. | Items are priced by age class, so the newest days get columns before old days get locators. A candidate also fits the free space. |
+| The indexes on two identifiers stayed at eight days. | The forecast was at most 16, within one half-life. | 32, within four. |
+| `session_id` got no index. | It is NULL in 72% of the rows, so its median row had a frequent value. | NULL is no value. An index on text also omits those rows. |
+
+With a budget of 53 bytes a row on one node, 200 s of the blend then gave the subscriber's index 17 columns in 29 bytes a row. That run showed another fault:
+`WHERE callee_number = x GROUP BY subscriber_id` became a [keyed grouping](keyed-groupings.md) of that whole index, 46 ms instead of 1.7, and logged no lookup. Synopses do not show what membership filters
+skip, so a filter that seeks a few of a column's many values now rules that plan out.
+
+A lookup with a time range also loaded the time column's synopses of every index part, although a chunk spans its whole day. A learned index now needs only its key's.
 
 ## Building is bound by memory
 
@@ -58,7 +87,14 @@ key order 18%, encoding 19%, ordering and packing the runs 21%, decoding and has
 - Ordering an index by its key's hash would need no such pass, and might gain 2 times. It is a new stored form that cannot serve ranges. Not built.
 - Sharing one scan among indexes would save only the decoding of the time and cluster columns, under 5%.
 
+Omitting NULL keys is the only change that saves rows. Its gain was not timed.
+
 ## Fetching is bound by block reads
 
 A fetch does not decode whole pages for its output columns: it reads single values. But each costs a 4 KiB block from memory for the descriptor, the value, and any dictionary or
 exception list. Copying and verifying blocks took 35% of a node that fetched nine columns through a locator, `statx` 7%, and membership probes 4%. Smaller reads need smaller checksummed blocks.
+
+## Fixed costs
+
+In a closed loop at 1,400 covered lookups/s, a query cost the storage node 0.63 ms, of which the scan took 0.33, and the broker 1.16 ms. Both profiles are flat, as in
+[fixed-costs.md](fixed-costs.md): system calls and thread wake-ups take about a quarter of the broker, and nothing else over 8%. Nothing was changed.
