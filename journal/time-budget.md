@@ -76,3 +76,7 @@ network, 9 for the catalog, 6 on the slowest node, 5 for another broker's result
 - **Refusals came late.** The failed queries had used 41% of all CPU, while the nodes were idle for 23% of the time.
 - **One slow machine,** which lost 37% of its CPU to the host, was the last node of a quarter of the slowest tenth of the queries.
 - **Lookups still contacted 14 to 27 nodes** although their indexes were built.
+
+## 300 storage nodes again
+
+The question: on the same machines and data, do learning, keyed groupings, work stealing and the new scheduler remove what the first table showed, and what is left?
