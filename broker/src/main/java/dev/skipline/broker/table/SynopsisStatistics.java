@@ -19,7 +19,9 @@ import dev.skipline.storage.synopsis.SynopsisTable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the optimizer's statistics from the synopses of a sample of a table's parts. */
 public record SynopsisStatistics(PartStorage storage, JoinInputs joinInputs, QueryContext context)
@@ -43,10 +45,8 @@ public record SynopsisStatistics(PartStorage storage, JoinInputs joinInputs, Que
     int valueCount = 0;
     for (PartSynopses part : sample) {
       Synopses synopses = part.getColumn(columnId).part();
-      valueCount =
-          Math.max(
-              valueCount, synopses instanceof SynopsisTable stored ? stored.countValues(0) : 0);
       Vector extremes = synopses.getExtremes(0);
+      valueCount = Math.max(valueCount, countValues(synopses, extremes));
       if (extremes != null
           && extremes.getValue(0) instanceof Number low
           && extremes.getValue(1) instanceof Number high) {
@@ -64,6 +64,17 @@ public record SynopsisStatistics(PartStorage storage, JoinInputs joinInputs, Que
     }
     return new ColumnStatistics(distinctCount, minimum, maximum)
         .limitDistinctCount((double) parts.getRowCount());
+  }
+
+  /** A part with one value or only NULLs has no value set, since its extremes say as much. */
+  private static int countValues(Synopses synopses, @Nullable Vector extremes) {
+    if (extremes == null) {
+      return 0;
+    }
+    if (Objects.equals(extremes.getValue(0), extremes.getValue(1))) {
+      return 1;
+    }
+    return synopses instanceof SynopsisTable stored ? stored.countValues(0) : 0;
   }
 
   @Override
