@@ -68,10 +68,7 @@ public record SynopsisStatistics(PartStorage storage, JoinInputs joinInputs, Que
 
   /** A part with one value or only NULLs has no value set, since its extremes say as much. */
   private static int countValues(Synopses synopses, @Nullable Vector extremes) {
-    if (extremes == null) {
-      return 0;
-    }
-    if (Objects.equals(extremes.getValue(0), extremes.getValue(1))) {
+    if (extremes != null && Objects.equals(extremes.getValue(0), extremes.getValue(1))) {
       return 1;
     }
     return synopses instanceof SynopsisTable stored ? stored.countValues(0) : 0;

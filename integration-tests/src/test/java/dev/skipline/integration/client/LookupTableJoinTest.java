@@ -22,7 +22,7 @@ class LookupTableJoinTest {
           CASE WHEN key % 7 > 0 THEN 'tier ' || key % 7 END AS tier, key % 300 AS branch
         FROM (SELECT id::bigint * 23 + step - 500 AS key FROM numbers, generate_series(0, 21) step) keys
         """);
-    // Parts with one value or only NULLs must not make a column seem to have many values.
+    // A part with one value must not make a column seem to have many values.
     cluster.executeSql(
         "INSERT INTO lookup_accounts VALUES (-600, 1, 'new', 1), (-601, 2, 'new', 2)");
     cluster.executeSql(
