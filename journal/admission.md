@@ -117,6 +117,8 @@ docs/workloads.md has the rules. Only memory still has queues on the broker, now
   A running statement may now wait 150 times its service, not 20, and later stages precede new scans. Another run refused 16 lookups in one second at
   44% mean CPU use, so saturation must now last for seconds. Neither change was measured on the rehearsal or on 30 nodes. On one node of two cores of a busy machine, one run each, refused statements took 9% of the CPU
   before and 17% after, so the longer wait may not have reduced the waste.
+- Demoting a scan by the size that its progress predicts (8bdeef3f) was meant to cut that waste. In one run on the same node it was 19%, and most refusals came after 3 s
+  instead of at once, though 15% more queries were answered. It was removed, and deserves a run on the rehearsal.
 
 ### Measurements
 

@@ -2,7 +2,6 @@ package dev.skipline.broker.admission;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.primitives.Longs;
 import dev.skipline.broker.admission.OverloadDetector.Statement;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -165,7 +164,7 @@ public final class Admission {
       long arrivalNanos,
       TaskUsage usage) {
     if (usage.cpuWaitNanos() > OverloadDetector.MIN_WAIT_LIMIT_NANOS) {
-      long sizeNanos = Longs.max(expectedNanos, usage.cpuNanos(), usage.projectedCpuNanos());
+      long sizeNanos = Math.max(expectedNanos, usage.cpuNanos());
       cpu.recordWait(context, describeCpu(context, sizeNanos, arrivalNanos), usage.cpuWaitNanos());
     }
     if (usage.diskWaitNanos() > OverloadDetector.MIN_WAIT_LIMIT_NANOS) {

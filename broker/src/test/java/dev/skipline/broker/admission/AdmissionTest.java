@@ -25,7 +25,7 @@ class AdmissionTest {
   private static final WorkCost SHORT_SCAN = new WorkCost(SECOND / 100, 0, 0, 0);
   private static final WorkCost LONG_SCAN = new WorkCost(10 * SECOND, 0, 0, 0);
   private static final TaskUsage LONG_CPU_WAIT =
-      new TaskUsage(0, 0, 0, 0, 0, 0, 0, 0, 60 * SECOND, 0, 0);
+      new TaskUsage(0, 0, 0, 0, 0, 0, 0, 0, 60 * SECOND, 0);
 
   private volatile ClusterLoad load = SATURATED;
 

@@ -17,9 +17,6 @@ final class CpuPolicy {
   /** Each further level holds statements that are larger by this factor. */
   static final int LEVEL_SIZE_RATIO = 4;
 
-  /** A request's first slices are mostly fixed costs, and predict nothing. */
-  static final long MIN_PROJECTED_NANOS = 4_000_000;
-
   /** The first level of long statements. */
   static final int LONG_LEVEL = 2;
 

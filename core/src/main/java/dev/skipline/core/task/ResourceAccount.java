@@ -10,7 +10,6 @@ public final class ResourceAccount {
   private final long priorNanos;
   private final long expectedNanos;
   private final int sizeDivisor;
-  private volatile long projectedCpuNanos;
   private final long sequence = NEXT_SEQUENCE.getAndIncrement();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong diskNanos = new AtomicLong();
@@ -48,27 +47,15 @@ public final class ResourceAccount {
    * the discount of a narrow statement. A pause of this node demotes nothing.
    */
   public long getSizeNanos() {
-    return Math.max(getEstimateNanos(), priorNanos + getCpuNanos()) / sizeDivisor;
-  }
-
-  /** Takes the time that a scan's progress predicts for its rest, and so demotes it early. */
-  public void recordRemainingNanos(long nanos) {
-    long usedNanos = getCpuNanos();
-    if (usedNanos >= CpuPolicy.MIN_PROJECTED_NANOS) {
-      projectedCpuNanos = Math.min(usedNanos + nanos, CpuPolicy.LEVEL_SIZE_RATIO * usedNanos);
-    }
-  }
-
-  private long getEstimateNanos() {
-    return Math.max(expectedNanos, priorNanos + projectedCpuNanos);
+    return Math.max(expectedNanos, priorNanos + getCpuNanos()) / sizeDivisor;
   }
 
   long getExpectedSizeNanos() {
-    return getEstimateNanos() / sizeDivisor;
+    return expectedNanos / sizeDivisor;
   }
 
   boolean exceedsEstimate() {
-    return priorNanos + getCpuNanos() >= getEstimateNanos();
+    return priorNanos + getCpuNanos() >= expectedNanos;
   }
 
   /** Returns whether its statement has had most of its service in earlier requests. */
@@ -137,8 +124,7 @@ public final class ResourceAccount {
         diskWait.getNanos(),
         admissionWait.getNanos(),
         cpuWait.getNanos(),
-        getDiskNanos(),
-        projectedCpuNanos);
+        getDiskNanos());
   }
 
   public long getElapsedNanos() {

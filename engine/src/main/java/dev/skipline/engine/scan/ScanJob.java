@@ -127,7 +127,6 @@ final class ScanJob {
             .call(() -> context.callBound(() -> scanChunks(deadlineNanos)))) {
           double remainingNanos =
               elapsedNanos.addAndGet(System.nanoTime() - startNanos) * chunks.getRemainingRatio();
-          account.recordRemainingNanos((long) remainingNanos);
           if (remainingNanos / (workerCount.get() + 1) > MIN_WORKER_NANOS
               && scheduler.canAddTask(account, workerCount.get())) {
             startWorker();
