@@ -19,6 +19,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -28,19 +29,19 @@ import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.TaskRequest;
+import dev.skipline.storage.part.BucketLayout;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.worker.read.ExchangeProtocol;
 import dev.skipline.worker.read.ReadProtocol;
 import dev.skipline.worker.read.StealProtocol;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -152,7 +153,7 @@ public final class DistributedScan
         new Dispatcher<>(router, this, export ? EXPORT_REQUEST_COUNT : Integer.MAX_VALUE, context);
     dispatcher.addTasks(tasks);
     filters = new SharedFilters(tasks, output);
-    arrays = new ArraySender(filters.getArrays(), context.getMemory());
+    arrays = new ArraySender(filters.getArrays(), router.getFeatureLevel(), context.getMemory());
     requestMemory = new MemoryReservation(context.getMemory());
     if (!tasks.isEmpty()) {
       // The plan holds the decoded form of the prefix.
@@ -248,15 +249,12 @@ public final class DistributedScan
   public StoredFile getFile(ScanTask task, UnaryOperator<Part> locator) {
     Part part = locator.apply(task.part());
     StoredFile file = part.segments().get(task.segmentIndex());
-    if (part.buckets() == null) {
-      return file;
-    }
     // All days of a bucket share a home replica, so that a lookup contacts only one of them.
-    long seed = HashCommon.murmurHash3((long) part.buckets().getBucket(task.segmentIndex()));
-    return file.replicas().stream()
-        .min(Comparator.comparingLong(nodeId -> HashCommon.murmurHash3(seed + nodeId)))
-        .map(file::withHomeReplica)
-        .orElse(file);
+    return part.buckets() == null || file.replicas().isEmpty()
+        ? file
+        : file.withHomeReplica(
+            BucketLayout.chooseHomeNode(
+                part.buckets().getBucket(task.segmentIndex()), file.replicas()));
   }
 
   @Override
@@ -282,8 +280,8 @@ public final class DistributedScan
   }
 
   @Override
-  public void addMissingArrays(List<ScanTask> tasks, List<String> digests) {
-    arrays.addMissingArrays(tasks, digests);
+  public void addMissingArrays(NodeAddress node, List<ScanTask> tasks, List<String> digests) {
+    arrays.addMissingArrays(node, tasks, digests);
   }
 
   @Override
@@ -480,7 +478,14 @@ public final class DistributedScan
   public boolean splitsByValue(ScanOutput.Groups groups) {
     return remoteResults.hasLargeGroup()
         && !remoteResults.hasPartitionedResult()
-        && PartialPartitioner.canSplitByValue(groups);
+        && (PartialPartitioner.canSplitByValue(groups) || splitsByStripe(groups));
+  }
+
+  /** Whether a split by value would be one by ranges. */
+  public boolean splitsByStripe(ScanOutput.Groups groups) {
+    return router.getFeatureLevel() >= GroupMerge.STRIPES_FEATURE_LEVEL
+        && PartialPartitioner.canSplitByStripe(groups)
+        && remoteResults.hasDenseSets();
   }
 
   public boolean readsIndexBuckets() {
@@ -505,6 +510,11 @@ public final class DistributedScan
 
   private void addStatistics(ScanStatistics scanned) {
     readRowCount += scanned.rowsRead();
+    addStatistics(scanned, context);
+  }
+
+  /** Adds the reads of one reply to the statistics and the row limit of a statement. */
+  public static void addStatistics(ScanStatistics scanned, QueryContext context) {
     QueryStatistics statistics = context.getStatistics();
     statistics.addCount(Counter.CHUNKS_READ, scanned.chunksRead());
     statistics.addCount(Counter.ROWS_READ, scanned.rowsRead());

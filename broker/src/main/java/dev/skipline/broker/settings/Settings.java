@@ -9,6 +9,7 @@ import dev.skipline.sql.SearchPath;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -98,6 +99,14 @@ public final class Settings {
 
   public boolean isEnabled(Setting setting) {
     return getValue(setting).equals("on");
+  }
+
+  /**
+   * Returns the value of a setting that {@linkplain Setting#selectsRole selects a role}, if it is
+   * set.
+   */
+  public Optional<String> findRoleName(Setting setting) {
+    return Optional.of(getValue(setting)).filter(name -> !name.equals(setting.getDefaultValue()));
   }
 
   public SearchPath getSearchPath() {

@@ -23,6 +23,7 @@ import dev.skipline.worker.store.FileStore;
 import dev.skipline.worker.store.Scrubber;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,6 +42,7 @@ public final class ReadService implements AutoCloseable {
   private final RetainedResults heldResults;
   private final ExchangeTasks exchangeTasks;
   private final ArrayCache arrayCache;
+  private final ArrayRelay arrayRelay;
   private final StealService stealService;
 
   /** Creates a service that keeps no samples for a warm-up. */
@@ -77,6 +79,7 @@ public final class ReadService implements AutoCloseable {
     heldResults = new RetainedResults(heldResultTimeout, spillSpace);
     exchangeTasks = new ExchangeTasks(client, heldResults, spillSpace);
     arrayCache = new ArrayCache(server.getNodePool());
+    arrayRelay = new ArrayRelay(server, client, arrayCache);
     stealService = new StealService(server);
     this.scanListener = scanListener;
     loadMeter = new LoadMeter(server.getNodePool().getLimitBytes(), warmUp);
@@ -90,7 +93,7 @@ public final class ReadService implements AutoCloseable {
         (request, task) -> runTask(task, () -> files.readManifests(request)));
     server.registerTask(
         ExchangeProtocol.RUN_FRAGMENT,
-        (request, task) -> runTask(task, () -> exchangeTasks.runFragment(request, task)));
+        (request, task) -> runTask(task, () -> runFragment(request, task)));
     server.registerTask(
         ExchangeProtocol.COMBINE,
         (request, task) -> runTask(task, () -> exchangeTasks.combinePartials(request, task)));
@@ -138,7 +141,26 @@ public final class ReadService implements AutoCloseable {
     if (request.arrays().isEmpty()) {
       return submitScan(request, task);
     }
-    ArrayCache.Lease lease = arrayCache.acquireArrays(request.arrays(), task.getMemory());
+    if (!arrayRelay.needsWait(request.arrays())) {
+      return startScan(
+          request, arrayCache.acquireArrays(request.arrays(), Map.of(), task.getMemory()), task);
+    }
+    return RpcServer.runBlocking(() -> {
+      CompletableFuture<Reply> reply =
+          startScan(
+              request,
+              arrayRelay.acquireArrays(request.arrays(), task.getCancellation(), task.getMemory()),
+              task);
+      try {
+        return task.getCancellation().awaitResult(reply);
+      } finally {
+        reply.cancel(false);
+      }
+    });
+  }
+
+  private CompletableFuture<Reply> startScan(
+      ReadProtocol.ScanRequest request, ArrayCache.Lease lease, NodeTask task) {
     CompletableFuture<Reply> reply;
     try {
       reply =
@@ -171,7 +193,10 @@ public final class ReadService implements AutoCloseable {
         submitChunks(request, request.resultGroups(), ROW_PAGE_BYTES, memory, claims, task);
     CompletableFuture<Reply> reply =
         scan.thenApply(result ->
-                createReply(task, heldResults.packResult(result, request.maxInlineBytes(), task)))
+                createReply(
+                    task,
+                    heldResults.packResult(
+                        result, request.output(), request.maxInlineBytes(), task)))
             .exceptionallyCompose(failure -> {
               SqlException error = SqlException.from(failure);
               if (error.getState() == SqlState.OUT_OF_MEMORY && request.allowsSpill()) {
@@ -226,6 +251,18 @@ public final class ReadService implements AutoCloseable {
             return reportFailure(failure);
           }
         });
+  }
+
+  private Body runFragment(ExchangeProtocol.FragmentTask request, NodeTask task) {
+    try {
+      return exchangeTasks.runFragment(
+          request,
+          task,
+          (keyed, memory) ->
+              executor.openKeyedScan(keyed, memory, task.getAccount(), files::getSegment));
+    } catch (SqlException failure) {
+      return reportFailure(failure);
+    }
   }
 
   /** Throws {@code failure} unless a segment is at fault. */

@@ -49,8 +49,14 @@ final class ReadCosts {
    *
    * @param nodeCount the nodes that the statement has contacted
    * @param abortedRowCount the planned rows, if the scans did not end; otherwise 0
+   * @param exchangeBytes the results that stayed on the nodes
    */
-  record Totals(double cpuNanos, long readRowCount, int nodeCount, long abortedRowCount) {}
+  record Totals(
+      double cpuNanos,
+      long readRowCount,
+      int nodeCount,
+      long abortedRowCount,
+      long exchangeBytes) {}
 
   /**
    * One read.
@@ -93,7 +99,8 @@ final class ReadCosts {
 
   private Scan describeRead(PartRead read) {
     Part part = read.part();
-    boolean isRollup = table.findProjection(part.projectionId()) instanceof Projection.Rollup;
+    Projection projection = table.findProjection(part.projectionId());
+    boolean isRollup = projection instanceof Projection.Rollup;
     LongDomain times = LongDomain.EMPTY;
     double rowCount = (double) part.rowCount();
     if (part.day() != Part.NO_DAY && window.timeColumn() != null) {
@@ -101,33 +108,28 @@ final class ReadCosts {
           isRollup ? null : Filters.findDomain(read.filter(), window.timeColumn().column());
       LongDomain partTimes = LongDomain.ofRange(part.minTime(), part.maxTime());
       times = partTimes.intersect(requireNonNullElse(filtered, window.times()));
-      rowCount *= measureLength(times) / measureLength(partTimes);
+      rowCount *= times.measureLength() / partTimes.measureLength();
     }
-    if (isRollup) {
-      double rowsPerGroup =
+    double weight = (isRollup ? ROLLUP_ROW_WEIGHT : isBase(part) ? 1 : INDEX_ROW_WEIGHT) * rowCount;
+    if (isRollup || (projection instanceof Projection.Index index && !index.storesAllRows())) {
+      rowCount *=
           (double) table.getParts(Projection.BASE_ID).countDayRows(part.day())
               / (double) table.getParts(part.projectionId()).countDayRows(part.day());
-      return new Scan(read, times, rowsPerGroup * rowCount, ROLLUP_ROW_WEIGHT * rowCount);
     }
-    return new Scan(read, times, rowCount, isBase(part) ? rowCount : INDEX_ROW_WEIGHT * rowCount);
+    return new Scan(read, times, rowCount, weight);
   }
 
   private static boolean isBase(Part part) {
     return part.projectionId() == Projection.BASE_ID;
   }
 
-  private static double measureLength(LongDomain times) {
-    double length = 0;
-    for (int index = 0; index < times.bounds().length; index += 2) {
-      length += (double) times.bounds()[index + 1] - (double) times.bounds()[index] + 1;
-    }
-    return length;
-  }
-
   WorkloadLog.Report createReport(LearningSettings settings) {
     WorkloadLog.Report lookups = new LookupCosts(query, plan, scans, totals).createReport(settings);
     projections.putAll(lookups.projections());
     List<TemplateUsage> usages = new ArrayList<>(lookups.templates());
+    WorkloadLog.Report keyed = KeyedCosts.createReport(query, plan, scans, totals, settings);
+    projections.putAll(keyed.projections());
+    usages.addAll(keyed.templates());
     TemplateUsage usage =
         query.output() instanceof ScanOutput.Groups groups
             ? findGroupUsage(groups, settings)
@@ -144,29 +146,37 @@ final class ReadCosts {
         MAX_ROW_NANOS, cpuNanos / (1 + selected.stream().mapToDouble(Scan::weight).sum()));
   }
 
-  /** Credits the learned projections of {@code kind} with what the base layout would have cost. */
-  private void addSavings(
-      List<Scan> selected, double weightNanos, Class<? extends Projection> kind) {
+  /** Credits the learned rollups with what the base layout would have cost. */
+  private void addSavings(double weightNanos) {
     Map<Integer, Double> savings = new HashMap<>();
-    for (Scan scan : selected) {
-      LearnedProjection learned = table.findLearnedProjection(scan.getPart().projectionId());
-      if (learned != null && kind.isInstance(learned.projection())) {
+    for (Scan scan : scans) {
+      if (findLearnedRollup(scan) != null) {
         savings.merge(
-            learned.id(),
-            scan.rowCount * learned.baseRowNanos() - scan.weight * weightNanos,
+            scan.getPart().projectionId(),
+            scan.rowCount * findBaseRowNanos(scan, weightNanos) - scan.weight * weightNanos,
             Double::sum);
       }
     }
     savings.forEach((id, nanos) -> projections.put(id, new ProjectionUsage(1, Math.max(0, nanos))));
   }
 
+  private @Nullable LearnedProjection findLearnedRollup(Scan scan) {
+    LearnedProjection learned = table.findLearnedProjection(scan.getPart().projectionId());
+    return learned != null && learned.projection() instanceof Projection.Rollup ? learned : null;
+  }
+
   private @Nullable TemplateUsage findGroupUsage(
       ScanOutput.Groups groups, LearningSettings settings) {
     double cpuNanos = Math.max(totals.cpuNanos, ABORTED_ROW_NANOS * totals.abortedRowCount);
     double weightNanos = computeWeightNanos(scans, cpuNanos);
-    addSavings(scans, weightNanos, Projection.Rollup.class);
+    addSavings(weightNanos);
+    // A read that a rollup has made cheap shows what that rollup is worth.
+    double baseNanos =
+        scans.stream()
+            .mapToDouble(scan -> scan.rowCount * findBaseRowNanos(scan, weightNanos))
+            .sum();
     GroupTemplate template =
-        cpuNanos < settings.getMinReadNanos()
+        baseNanos < settings.getMinReadNanos()
             ? null
             : GroupTemplate.matchQuery(table, window, groups);
     TemplateUsage usage = template == null ? null : divideNanos(template, weightNanos);
@@ -194,7 +204,7 @@ final class ReadCosts {
         double share =
             isWholeDay
                 ? 1
-                : measureLength(scan.times.intersect(wholeBuckets)) / measureLength(scan.times);
+                : scan.times.intersect(wholeBuckets).measureLength() / scan.times.measureLength();
         (isWholeDay ? dayNanos : hourNanos)[ages.findClass(part.day())] +=
             share * scan.rowCount * rowNanos;
         rowCount += share * scan.rowCount;
@@ -212,9 +222,8 @@ final class ReadCosts {
     if (isBase(part)) {
       return part.isStray() || scan.read.isLookup() ? 0 : weightNanos;
     }
-    LearnedProjection learned = table.findLearnedProjection(part.projectionId());
-    return learned != null && learned.projection() instanceof Projection.Rollup
-        ? learned.baseRowNanos()
-        : 0;
+    LearnedProjection learned = findLearnedRollup(scan);
+    // A query that prunes most stored rows would prune the base layout too.
+    return learned != null ? Math.min(learned.baseRowNanos(), ROLLUP_ROW_WEIGHT * weightNanos) : 0;
   }
 }
