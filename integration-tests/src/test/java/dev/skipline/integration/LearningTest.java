@@ -440,7 +440,7 @@ class LearningTest {
     cluster.copyCsv(
         "events",
         StorageFaults.generateCsv(
-            20_000, row -> firstDay.plusDays(DAY_COUNT - 1) + " 01:00Z,500,k1,p1,1,1," + row));
+            60_000, row -> firstDay.plusDays(DAY_COUNT - 1) + " 01:00Z,100,k1,p1,1,1," + row));
     cluster.waitUntilResult(
         "SELECT DISTINCT mode, byte_count, build_error FROM system.learned_projections",
         "banned|0|53400");
