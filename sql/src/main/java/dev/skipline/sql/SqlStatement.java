@@ -91,7 +91,8 @@ public sealed interface SqlStatement
       String queryText)
       implements Definition {}
 
-  record CreateSchema(String name, boolean ifNotExists) implements Definition {}
+  record CreateSchema(String name, boolean ifNotExists, @Nullable RoleName owner)
+      implements Definition {}
 
   /** Only an explicit RESTRICT keeps DROP TABLE from dropping the table's materialized views. */
   enum DropBehavior {
@@ -167,14 +168,25 @@ public sealed interface SqlStatement
    * @param groupName empty for DEFAULT
    */
   record UserOptions(
-      @Nullable String password, @Nullable String connectionLimit, @Nullable String groupName) {
+      @Nullable String password,
+      @Nullable String connectionLimit,
+      @Nullable String groupName,
+      @Nullable Boolean canLogin,
+      @Nullable Boolean inherits,
+      @Nullable Boolean isAdministrator) {
     /** Whether it changes more than the password. */
     public boolean needsAdministrator() {
-      return connectionLimit != null || groupName != null;
+      return connectionLimit != null
+          || groupName != null
+          || canLogin != null
+          || inherits != null
+          || isAdministrator != null;
     }
   }
 
-  record CreateUser(String name, UserOptions options) implements Definition {}
+  /** CREATE USER or CREATE ROLE. */
+  record CreateUser(String name, UserOptions options, List<AccessStatement.GrantRoles> memberships)
+      implements Definition {}
 
   /** A null {@code name} is the current user. */
   record AlterUser(@Nullable String name, UserOptions options) implements Definition {}
@@ -202,6 +214,8 @@ public sealed interface SqlStatement
       List<String> names, Set<User.Privilege> granted, Set<User.Privilege> revoked)
       implements Definition {}
 
+  record ChangeAccess(AccessStatement statement) implements Definition {}
+
   record DropUsers(boolean ifExists, List<String> names) implements Definition {}
 
   /** A statement that reads or changes only the state of its session. */
@@ -217,6 +231,8 @@ public sealed interface SqlStatement
         case CloseCursor close -> close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
         case NoOperation(String tag) -> tag;
         case Deallocate deallocate -> deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
+        case Prepare _ -> "PREPARE";
+        case ExecutePrepared _ -> "EXECUTE";
         case Begin begin -> begin.tag();
         case Commit _ -> "COMMIT";
         case Rollback _, RollbackToSavepoint _ -> "ROLLBACK";
@@ -247,6 +263,12 @@ public sealed interface SqlStatement
 
   /** SHOW; a null {@code name} is ALL. */
   record Show(@Nullable String name) implements SessionCommand {}
+
+  record Prepare(String name, List<TypeName> parameterTypes, String queryText)
+      implements SessionCommand {}
+
+  /** EXECUTE, with the text of each literal, or null for NULL. */
+  record ExecutePrepared(String name, List<@Nullable String> values) implements SessionCommand {}
 
   /** DEALLOCATE; a null {@code name} is ALL. */
   record Deallocate(@Nullable String name) implements SessionCommand {}

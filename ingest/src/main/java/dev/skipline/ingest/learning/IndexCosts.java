@@ -25,6 +25,11 @@ final class IndexCosts {
   /** The size of a value that exceeds the memory or time limit of a sample. */
   private static final double UNSAMPLED_BYTES = 1 << 16;
 
+  private static final double TEXT_COMPRESSION_RATIO = 0.5;
+
+  /** Finding the rows that have a key costs about as much as indexing this share of them. */
+  private static final double MIN_ROW_SHARE = 0.1;
+
   private IndexCosts() {}
 
   static double estimateBuildNanos(LookupTemplate template) {
@@ -33,16 +38,37 @@ final class IndexCosts {
         + template.columns().stream().mapToDouble(IndexCosts::estimateBuildNanos).sum();
   }
 
+  /** Returns the rows of the index per base row. */
+  static double estimateRowShare(LookupTemplate template, RowSample sample) {
+    return template.omitsNullKeys()
+        ? Math.max(MIN_ROW_SHARE, sample.getValueShare(template.key()))
+        : 1;
+  }
+
   private static double estimateBuildNanos(ColumnReference column) {
     return column.type().getRepresentation() == Representation.TEXT ? TEXT_NANOS : NUMBER_NANOS;
   }
 
   /** {@code sample} must have the key and the columns of {@code template}. */
   static double estimateBytes(LookupTemplate template, RowSample sample) {
-    return LOCATOR_BYTES
-        + estimateValueBytes(template.key())
-            * sample.estimateGroupShare(List.of(template.key()), Timestamps.MICROS_PER_DAY)
-        + template.columns().stream().mapToDouble(column -> estimateBytes(column, sample)).sum();
+    double rowBytes =
+        LOCATOR_BYTES
+            + template.columns().stream()
+                .mapToDouble(column ->
+                    estimateRunShare(template.key(), column, sample)
+                        * estimateBytes(column, sample))
+                .sum();
+    return estimateRowShare(template, sample) * rowBytes
+        + estimateValueBytes(template.key(), sample)
+            * sample.estimateGroupShare(List.of(template.key()), Timestamps.MICROS_PER_DAY);
+  }
+
+  /** A column that follows from the key is stored once for each run of a key's rows. */
+  private static double estimateRunShare(
+      ColumnReference key, ColumnReference column, RowSample sample) {
+    return sample.hasValues(column) && sample.determinesValue(key, column)
+        ? sample.estimateGroupShare(List.of(key), Timestamps.MICROS_PER_DAY)
+        : 1;
   }
 
   /** Returns the smaller of the sizes with and without a dictionary. */
@@ -50,14 +76,21 @@ final class IndexCosts {
     if (!sample.hasValues(column)) {
       return UNSAMPLED_BYTES;
     }
-    double valueBytes = estimateValueBytes(column);
+    double valueBytes = estimateValueBytes(column, sample);
     double valueCount = 1 + sample.estimateGroupCount(List.of(column));
     return Math.min(
-        valueBytes,
+        sample.getValueShare(column) * valueBytes,
         DoubleMath.log2(valueCount) / Byte.SIZE + valueBytes * valueCount / CHUNK_ROW_COUNT);
   }
 
-  private static double estimateValueBytes(ColumnReference column) {
+  /** Returns the size of a value that is not NULL. */
+  private static double estimateValueBytes(ColumnReference column, RowSample sample) {
+    if (column.type().getRepresentation() == Representation.TEXT) {
+      return 1
+          + TEXT_COMPRESSION_RATIO
+              * sample.getRowTextBytes(column)
+              / Math.max(Double.MIN_NORMAL, sample.getValueShare(column));
+    }
     return switch (column.type().kind()) {
       case BOOLEAN, SMALLINT, DATE -> 1.5;
       case INTEGER, REAL, DECIMAL -> 3;

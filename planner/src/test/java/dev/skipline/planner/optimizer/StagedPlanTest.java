@@ -2,10 +2,12 @@ package dev.skipline.planner.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
@@ -88,6 +90,22 @@ class StagedPlanTest implements BindingEnvironment {
         .contains("Aggregate: count(*)", "(tower IN (17, 18, 90))")
         .doesNotContain("Hash join");
     assertThat(plan.collectStageIds()).hasSize(1);
+  }
+
+  @Test
+  void nullSafeComparisonsAreHashKeys() {
+    for (String condition :
+        List.of(
+            "c.subscriber IS NOT DISTINCT FROM s.subscriber",
+            "(s.subscriber IS NULL AND c.subscriber IS NULL) OR c.subscriber = s.subscriber")) {
+      for (String join : List.of("JOIN subscribers s ON %s", "FULL JOIN subscribers s ON %s")) {
+        assertThat(
+                formatPlan(
+                    planQuery("SELECT seconds FROM calls c " + join.formatted(condition))
+                        .buildFinalPlan()))
+            .containsPattern("Hash join \\(\\w+\\): coalesce");
+      }
+    }
   }
 
   @Test
@@ -284,7 +302,12 @@ class StagedPlanTest implements BindingEnvironment {
   }
 
   @Override
-  public void checkReadPrivilege() {}
+  public Rights getRights() {
+    return Rights.ofAdministrators(Map.of(), Namespace.INITIAL);
+  }
+
+  @Override
+  public void markRestricted() {}
 
   @Override
   public BrokerFunction findFunction(String name) {

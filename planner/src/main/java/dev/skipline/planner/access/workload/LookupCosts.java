@@ -39,6 +39,9 @@ final class LookupCosts {
   /** What a request costs its node and the broker beyond the scan, which alone is reported. */
   private static final double REQUEST_NANOS = 400_000;
 
+  /** The least that a planned row of a refused or cancelled lookup would have cost. */
+  private static final double ABORTED_ROW_NANOS = 0.1;
+
   private static final double INDEX_PART_NANOS = 20_000;
 
   /** The cost of a base page with a hit, and of each column that is read from it. */
@@ -104,7 +107,9 @@ final class LookupCosts {
     if (keyCounts.isEmpty() && indexScans.isEmpty()) {
       return WorkloadLog.Report.EMPTY;
     }
-    double totalNanos = totals.cpuNanos() + REQUEST_NANOS * Math.max(0, totals.nodeCount() - 1);
+    double totalNanos =
+        Math.max(totals.cpuNanos(), ABORTED_ROW_NANOS * totals.abortedRowCount())
+            + REQUEST_NANOS * Math.max(0, totals.nodeCount() - 1);
     double baseNanos = Math.max(0, totalNanos - INDEX_PART_NANOS * indexScans.size());
     List<Scan> fetches = Stream.concat(searches.stream(), locatorScans.stream()).toList();
     double unindexedNanos = baseNanos * sumRows(searches) / (1 + sumRows(fetches));
@@ -116,10 +121,11 @@ final class LookupCosts {
         double searchNanos = (1 - estimateFetchShare(fetch, keyCount, baseNanos)) * unindexedNanos;
         if (!searches.isEmpty()) {
           usages.add(
-              createUsage(LookupTemplate.of(table.schema(), key, Set.of()), searches, searchNanos));
+              createUsage(
+                  table, LookupTemplate.of(table.schema(), key, Set.of()), searches, searchNanos));
         }
         if (!fetch.columns().isEmpty()) {
-          usages.add(createUsage(fetch, fetches, baseNanos - searchNanos));
+          usages.add(createUsage(table, fetch, fetches, baseNanos - searchNanos));
         }
       });
     }
@@ -161,7 +167,8 @@ final class LookupCosts {
   }
 
   /** Divides {@code nanos} among the days of {@code scans} by their rows. */
-  private TemplateUsage createUsage(LookupTemplate template, List<Scan> scans, double nanos) {
+  static TemplateUsage createUsage(
+      Table table, LookupTemplate template, List<Scan> scans, double nanos) {
     AgeClasses ages = new AgeClasses(table);
     double rowCount = sumRows(scans);
     double[] classNanos = new double[AgeClasses.COUNT];

@@ -49,8 +49,14 @@ final class ReadCosts {
    *
    * @param nodeCount the nodes that the statement has contacted
    * @param abortedRowCount the planned rows, if the scans did not end; otherwise 0
+   * @param exchangeBytes the results that stayed on the nodes
    */
-  record Totals(double cpuNanos, long readRowCount, int nodeCount, long abortedRowCount) {}
+  record Totals(
+      double cpuNanos,
+      long readRowCount,
+      int nodeCount,
+      long abortedRowCount,
+      long exchangeBytes) {}
 
   /**
    * One read.
@@ -93,7 +99,8 @@ final class ReadCosts {
 
   private Scan describeRead(PartRead read) {
     Part part = read.part();
-    boolean isRollup = table.findProjection(part.projectionId()) instanceof Projection.Rollup;
+    Projection projection = table.findProjection(part.projectionId());
+    boolean isRollup = projection instanceof Projection.Rollup;
     LongDomain times = LongDomain.EMPTY;
     double rowCount = (double) part.rowCount();
     if (part.day() != Part.NO_DAY && window.timeColumn() != null) {
@@ -101,33 +108,28 @@ final class ReadCosts {
           isRollup ? null : Filters.findDomain(read.filter(), window.timeColumn().column());
       LongDomain partTimes = LongDomain.ofRange(part.minTime(), part.maxTime());
       times = partTimes.intersect(requireNonNullElse(filtered, window.times()));
-      rowCount *= measureLength(times) / measureLength(partTimes);
+      rowCount *= times.measureLength() / partTimes.measureLength();
     }
-    if (isRollup) {
-      double rowsPerGroup =
+    double weight = (isRollup ? ROLLUP_ROW_WEIGHT : isBase(part) ? 1 : INDEX_ROW_WEIGHT) * rowCount;
+    if (isRollup || (projection instanceof Projection.Index index && !index.storesAllRows())) {
+      rowCount *=
           (double) table.getParts(Projection.BASE_ID).countDayRows(part.day())
               / (double) table.getParts(part.projectionId()).countDayRows(part.day());
-      return new Scan(read, times, rowsPerGroup * rowCount, ROLLUP_ROW_WEIGHT * rowCount);
     }
-    return new Scan(read, times, rowCount, isBase(part) ? rowCount : INDEX_ROW_WEIGHT * rowCount);
+    return new Scan(read, times, rowCount, weight);
   }
 
   private static boolean isBase(Part part) {
     return part.projectionId() == Projection.BASE_ID;
   }
 
-  private static double measureLength(LongDomain times) {
-    double length = 0;
-    for (int index = 0; index < times.bounds().length; index += 2) {
-      length += (double) times.bounds()[index + 1] - (double) times.bounds()[index] + 1;
-    }
-    return length;
-  }
-
   WorkloadLog.Report createReport(LearningSettings settings) {
     WorkloadLog.Report lookups = new LookupCosts(query, plan, scans, totals).createReport(settings);
     projections.putAll(lookups.projections());
     List<TemplateUsage> usages = new ArrayList<>(lookups.templates());
+    WorkloadLog.Report keyed = KeyedCosts.createReport(query, plan, scans, totals, settings);
+    projections.putAll(keyed.projections());
+    usages.addAll(keyed.templates());
     TemplateUsage usage =
         query.output() instanceof ScanOutput.Groups groups
             ? findGroupUsage(groups, settings)
@@ -202,7 +204,7 @@ final class ReadCosts {
         double share =
             isWholeDay
                 ? 1
-                : measureLength(scan.times.intersect(wholeBuckets)) / measureLength(scan.times);
+                : scan.times.intersect(wholeBuckets).measureLength() / scan.times.measureLength();
         (isWholeDay ? dayNanos : hourNanos)[ages.findClass(part.day())] +=
             share * scan.rowCount * rowNanos;
         rowCount += share * scan.rowCount;
