@@ -23,10 +23,10 @@ on one busy machine: three storage nodes and two brokers on four cores, with tab
 
 None is fixed.
 
-- **Two `COLLATE` clauses in a row.** In `GROUPING SETS ((t COLLATE "C"), ((t COLLATE "C") COLLATE "C"))` both are one key, and PostgreSQL has two. The 11 of the 45 differences that were read are all of this kind.
+- **Two `COLLATE` clauses in a row** (fixed). In `GROUPING SETS ((t COLLATE "C"), ((t COLLATE "C") COLLATE "C"))` both are one key, and PostgreSQL has two. The 11 of the 45 differences that were read are all of this kind.
 - **Other spellings.** With `HAVING`, or with selected expressions that only resemble a key, 37 of 980 queries differed. Some have one `COLLATE`, `x IN (1, 1)` or `NOT x <> 1`. It was not examined which system is right.
-- **Rows of tabs.** A CSV input whose only content is a tab in a text field can replace a load. Only spaces count as blank.
-- **A small load can disable a lookup table.** After a load with one value in a text column of the dimension, the join shuffled both sides; with two values it did not.
+- **Rows of tabs** (fixed). A CSV input whose only content is a tab in a text field can replace a load. Only spaces count as blank.
+- **A small load can disable a lookup table** (fixed). After a load with one value in a text column of the dimension, the join shuffled both sides; with two values it did not.
   `SynopsisStatistics` probably takes the part without a value set for one with unknown values.
 - **Subqueries over a table of 4.3M rows.** `(SELECT tier FROM dim WHERE id = k)` as a grouping key was canceled after about a minute. `k IN (SELECT id FROM dim)` as a key or below an `OR` failed with `53200` on a 1.2 GB broker.
 

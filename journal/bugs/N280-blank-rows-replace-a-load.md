@@ -3,7 +3,7 @@
 A model tester found this beside K7. In a file of one column a blank line is the only way to write NULL, and with `--null` a line of separators is a
 row of empty strings (K6). Both are rows, so a failed export that leaves a header and such a line passes K7's check and replaces the load.
 
-**Fix.** `TextBlockDecoder` counts the loaded rows whose fields are all empty or spaces. An input has content if it has more rows than that.
+**Fix.** `TextBlockDecoder` counts the loaded rows whose fields are all empty, spaces or control characters; a model tester got past the first version with a tab. An input has content if it has more rows than that.
 Each stream and shard reports whether it has any, and shard 0 refuses a replacement without content, as it does one without rows. Such rows
 still load where they replace nothing. `COPY` and the `load` command share this path; HTTP accepts no `COPY FROM`.
 

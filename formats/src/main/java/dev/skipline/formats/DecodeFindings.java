@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasDecimalComma whether some number has no reading with a decimal point
  * @param hasDecimalPoint whether some number has no reading with a decimal comma; searched only in
  *     an input that {@linkplain TextDialect#suggestsDecimalComma suggests a decimal comma}
- * @param blankRowCount the rows that are loaded although all of their fields are empty or spaces
+ * @param blankRowCount the rows that are loaded although all of their fields are empty or white
+ *     space
  */
 public record DecodeFindings(
     @Nullable AmbiguousNumber ambiguousNumber,

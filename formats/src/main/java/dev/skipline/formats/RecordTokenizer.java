@@ -184,6 +184,20 @@ final class RecordTokenizer {
     return start == end || (bytes[start] == ' ' && skipSpaces(start) >= end);
   }
 
+  /** Returns whether the field has a byte other than a space or an ASCII control character. */
+  boolean hasVisibleText(int field) {
+    for (int index = getStart(field); index < getEnd(field); index++) {
+      if (isVisible(bytes[index])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean isVisible(byte value) {
+    return (value & 0xff) > ' ';
+  }
+
   int getLength(int field) {
     return getEnd(field) - getStart(field);
   }

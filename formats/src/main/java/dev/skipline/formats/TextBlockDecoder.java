@@ -233,7 +233,7 @@ final class TextBlockDecoder implements BlockDecoder {
 
   private boolean areBlank(int firstField, int endField) {
     for (int field = firstField; field < endField; field++) {
-      if (!tokenizer.isBlank(field)) {
+      if (tokenizer.hasVisibleText(field)) {
         return false;
       }
     }

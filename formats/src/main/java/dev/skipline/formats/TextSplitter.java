@@ -14,7 +14,7 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
 
   private final TextDialect dialect;
 
-  /** Whether a scanned record has a byte other than a separator, a quote or a space. */
+  /** Whether a scanned record has a byte other than a separator, a quote or white space. */
   private boolean hasValue;
 
   private TextSplitter(TextDialect dialect) {
@@ -67,9 +67,7 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
       byte value = bytes[index];
       hasValue =
           value != dialect.delimiter()
-              && value != ' '
-              && value != '\n'
-              && value != '\r'
+              && RecordTokenizer.isVisible(value)
               && !(dialect.isCsv() && value == dialect.quote());
     }
   }

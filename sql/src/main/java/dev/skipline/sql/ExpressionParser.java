@@ -143,9 +143,12 @@ final class ExpressionParser {
         if (!BYTE_ORDER_COLLATIONS.contains(collation)) {
           throw SqlErrors.createUnsupportedError("collation \"" + collation + "\"");
         }
-        // Of several collations, only the outermost has an effect.
-        yield new Node.Collate(
-            left instanceof Node.Collate inner ? inner.operand() : left, collation);
+        if (left instanceof Node.Collate inner) {
+          List<String> overridden = new ArrayList<>(inner.overridden());
+          overridden.add(inner.collation());
+          yield new Node.Collate(inner.operand(), collation, overridden);
+        }
+        yield new Node.Collate(left, collation, List.of());
       }
       case POSTFIX ->
           tokens.accept("::")

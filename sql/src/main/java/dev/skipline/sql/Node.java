@@ -76,8 +76,12 @@ public sealed interface Node {
 
   record Cast(Node operand, TypeName target) implements Node {}
 
-  /** {@code operand COLLATE collation}. All supported collations compare bytes. */
-  record Collate(Node operand, String collation) implements Node {}
+  /**
+   * {@code operand COLLATE collation}. All supported collations compare bytes.
+   *
+   * @param overridden the collations of the clauses directly before this one, which have no effect
+   */
+  record Collate(Node operand, String collation, List<String> overridden) implements Node {}
 
   /** {@code left operator ANY (array)}, or ALL. */
   record Quantified(String operator, boolean all, Node left, Node array) implements Node {}

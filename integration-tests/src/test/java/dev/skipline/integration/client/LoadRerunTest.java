@@ -260,6 +260,8 @@ class LoadRerunTest {
     Path first = Files.writeString(directory.resolve("first.csv"), "id,note\n,\n");
     Path second = Files.writeString(directory.resolve("second.csv"), "id,note\n\"\", \n");
     assertRefused(runLoad(table, "--null=NA", "--replace=a", first, second), "DROP LOAD");
+    Path tab = Files.writeString(directory.resolve("tab.csv"), "id,note\n,\t\n");
+    assertRefused(runLoad(table, "--delimiter=,", "--replace=a", tab), "DROP LOAD");
     try (Connection connection = cluster.connect()) {
       TestCluster.executeSql(connection, "SET skipline.replace_load_id = 'a'");
       assertThatThrownBy(() -> copyText(connection, table, "FORMAT text", "\t\n"))

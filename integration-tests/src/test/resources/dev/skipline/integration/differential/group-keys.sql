@@ -51,5 +51,7 @@ SELECT t, t COLLATE "C", t COLLATE "POSIX", t COLLATE "default", grouping(t, t C
 SELECT v, v COLLATE "C", c, c COLLATE "C" FROM key_left GROUP BY GROUPING SETS ((v, c), (v COLLATE "C", c COLLATE "C"))
 SELECT t COLLATE "C", count(*) FROM key_left GROUP BY ROLLUP (t) ORDER BY t COLLATE "C", 2
 SELECT (SELECT t), (SELECT t COLLATE "C") FROM key_left GROUP BY t, CUBE ((SELECT t), (SELECT t COLLATE "C"))
+SELECT t COLLATE "C", (t COLLATE "C") COLLATE "C", count(*) FROM key_left GROUP BY GROUPING SETS ((t COLLATE "C"), ((t COLLATE "C") COLLATE "C"))
+SELECT t COLLATE "C" COLLATE "C", t COLLATE "POSIX" COLLATE "C", t COLLATE "C" COLLATE "default", t FROM key_left GROUP BY CUBE (t, t COLLATE "C" COLLATE "C", t COLLATE "POSIX" COLLATE "C", t COLLATE "C" COLLATE "default")
 -- A name with a collation is an input column, not an output.
 SELECT -ascii(t) AS t FROM key_left ORDER BY t COLLATE "C" LIMIT 1

@@ -120,7 +120,10 @@ final class ExpressionOrigins {
       }
       case Node.ColumnName _ when !readsColumn -> origin.retained.add(syntax.getId(node));
       case Node.Placeholder _ -> origin.folded.add(node);
-      case Node.Collate(Node operand, String collation) -> {
+      case Node.Collate(Node operand, String collation, List<String> overridden) -> {
+        if (!overridden.isEmpty()) {
+          origin.folded.add(syntax.getId(node));
+        }
         // PostgreSQL's planner removes the collation that the operand's type has anyway.
         if (collation.equals(strings.getType(operand) == StringType.NAME ? "C" : "default")) {
           origin.folded.add(syntax.getId(node));
