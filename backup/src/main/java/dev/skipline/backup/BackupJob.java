@@ -1,6 +1,8 @@
 package dev.skipline.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
@@ -24,6 +26,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -107,13 +111,12 @@ public final class BackupJob {
 
   private Result writeBackup() throws IOException, InterruptedException {
     try (PendingBackup pending = new PendingBackup(repository, summary)) {
-      pending.beginBackup(cluster.listener());
-      findStoredFiles();
+      findStoredFiles(pending.beginBackup(cluster.listener()));
       List<StoredFile> missing =
           files.values().stream().filter(file -> !storedFiles.containsKey(file.id())).toList();
       long missingBytes = missing.stream().mapToLong(StoredFile::byteCount).sum();
       cluster.listener().setTotalBytes(missingBytes);
-      copyFiles();
+      copyFiles(pending);
       pending.publishCatalog(
           snapshot,
           files.keySet().stream().map(id -> requireNonNull(storedFiles.get(id))).toList());
@@ -126,8 +129,10 @@ public final class BackupJob {
    * some files have the same checksum whatever their content, so the nodes confirm the
    * fingerprints.
    */
-  private void findStoredFiles() throws IOException {
-    Map<FileId, List<LocalFile>> objectsByFile = repository.listFiles(summary.incarnationId());
+  private void findStoredFiles(List<LocalFile> reusableFiles) {
+    Map<FileId, List<LocalFile>> objectsByFile =
+        reusableFiles.stream()
+            .collect(groupingBy(LocalFile::id, HashMap::new, toCollection(ArrayList::new)));
     objectsByFile.keySet().retainAll(files.keySet());
     CatalogState state = cluster.catalog().getCachedState();
     Multimap<StorageNodeInfo, StoredFile> filesByNode = ArrayListMultimap.create();
@@ -152,7 +157,7 @@ public final class BackupJob {
     });
   }
 
-  private void copyFiles() {
+  private void copyFiles(PendingBackup pending) {
     FileMover mover =
         cluster.createMover(
             repository,
@@ -160,7 +165,7 @@ public final class BackupJob {
                 BackupRepository.getSummaryKey(summary.name()), RepositoryLock.PROBE_PREFIX));
     TransferRounds rounds = new TransferRounds(cluster);
     while (true) {
-      rounds.runRound(planRound(), (node, id) -> copyFile(mover, node, id));
+      rounds.runRound(planRound(), (node, id) -> copyFile(pending, mover, node, id));
       if (storedFiles.size() == files.size()) {
         return;
       }
@@ -198,16 +203,13 @@ public final class BackupJob {
     return filesByNode;
   }
 
-  private void copyFile(FileMover mover, StorageNodeInfo node, FileId id) {
+  private void copyFile(PendingBackup pending, FileMover mover, StorageNodeInfo node, FileId id) {
     StoredFile file = requireNonNull(files.get(id));
     limitersByNode
         .computeIfAbsent(node.id(), _ -> RateLimiter.create((double) nodeBytesPerSecond))
         .acquire(Math.clamp(file.byteCount(), 1, Integer.MAX_VALUE));
     try {
-      storedFiles.put(
-          id,
-          mover.uploadFile(
-              node, file, copy -> BackupRepository.getFileKey(summary.incarnationId(), copy)));
+      storedFiles.put(id, mover.uploadFile(node, file, pending::getFileKey));
     } catch (SqlException failure) {
       failedReplicas.add(new Replica(id, node.id()));
       throw failure;

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,11 +35,14 @@ import org.jspecify.annotations.Nullable;
  * backups/format          the version of this layout, in decimal
  * backups/NAME.summary    a {@link BackupSummary}, written first
  * backups/NAME.catalog    the {@link BackupContents}, written last: the backup is then complete
- * files/INCARNATION/XX/WRITE-INDEX.CHECKSUM.FINGERPRINT    a stored file, shared by backups
+ * files/INCARNATION/XX/WRITE-INDEX.CHECKSUM.FINGERPRINT.NONCE    a copy of a stored file
+ * deletions/...           see {@link DeletionList}
  * locks/...               see {@link RepositoryLock}
  * </pre>
  *
- * A file's key holds its whole identity, so a listing tells a backup what it need not copy.
+ * A key holds its file's whole identity, so a listing tells a backup what it need not copy. Backups
+ * name files by identity, and share any copy. Each backup writes keys with its own nonce, so a
+ * delayed deletion never removes a later copy.
  */
 public final class BackupRepository {
   static final String FILES = "files/";
@@ -46,7 +50,8 @@ public final class BackupRepository {
   /** Also matches the temporary file of an interrupted write to a directory. */
   static final Pattern FILE_KEY =
       Pattern.compile(
-          "files/[^/]+/\\p{XDigit}{2}/(\\d+)-(-?\\d+)\\.(\\p{XDigit}{8})\\.(\\p{XDigit}{8})(\\..+\\.tmp)?");
+          "files/[^/]+/\\p{XDigit}{2}/(\\d+)-(-?\\d+)\\.(\\p{XDigit}{8})\\.(\\p{XDigit}{8})"
+              + "\\.\\p{XDigit}{16}(\\..+\\.tmp)?");
 
   private static final String BACKUPS = "backups/";
   private static final String FORMAT_KEY = BACKUPS + "format";
@@ -224,47 +229,74 @@ public final class BackupRepository {
     }
   }
 
-  /** Returns the files of a catalog incarnation, with the lengths of their objects. */
-  Map<FileId, List<LocalFile>> listFiles(String incarnationId) throws IOException {
-    Map<FileId, List<LocalFile>> files = new HashMap<>();
+  /**
+   * Returns the key of one copy of each file of a catalog incarnation, if possible one that no
+   * expiration may delete. The files have the lengths of their objects.
+   */
+  Map<LocalFile, String> listFileKeys(String incarnationId) throws IOException {
+    return listFileKeys(incarnationId, DeletionList.readFileKeys(store));
+  }
+
+  /** Returns the files that a backup need not copy. It must have written its summary. */
+  List<LocalFile> listReusableFiles(String incarnationId) throws IOException {
+    Set<String> deletionKeys = DeletionList.readFileKeys(store);
+    Map<LocalFile, String> keys = listFileKeys(incarnationId, deletionKeys);
+    keys.values().removeIf(deletionKeys::contains);
+    return List.copyOf(keys.keySet());
+  }
+
+  private Map<LocalFile, String> listFileKeys(String incarnationId, Set<String> deletionKeys)
+      throws IOException {
+    // A total order, so that a restore reads the copy that a verification has read.
+    Comparator<String> preference =
+        Comparator.<String, Boolean>comparing(deletionKeys::contains)
+            .thenComparing(Comparator.naturalOrder());
+    Map<LocalFile, String> keys = new HashMap<>();
     for (ObjectStore.Entry entry : store.listObjects(FILES + incarnationId + "/")) {
       Matcher key = FILE_KEY.matcher(entry.key());
       if (key.matches() && key.group(5) == null) {
         FileId id = new FileId(Long.parseLong(key.group(1)), Integer.parseInt(key.group(2)));
         int checksum = HexFormat.fromHexDigits(key.group(3));
         int fingerprint = HexFormat.fromHexDigits(key.group(4));
-        files
-            .computeIfAbsent(id, _ -> new ArrayList<>(1))
-            .add(new LocalFile(id, entry.byteCount(), checksum, fingerprint));
+        keys.merge(
+            new LocalFile(id, entry.byteCount(), checksum, fingerprint),
+            entry.key(),
+            BinaryOperator.minBy(preference));
       }
     }
-    return files;
+    return keys;
   }
 
   /**
-   * Throws DATA_CORRUPTED if one of the backup's {@code files} is missing or has another length.
+   * Like {@link #listFileKeys(String)}, but throws DATA_CORRUPTED if one of the backup's {@code
+   * files} is missing or has another length.
    */
-  void checkFilesExist(BackupSummary summary, List<LocalFile> files) throws IOException {
-    List<LocalFile> missing = listMissingFiles(summary.incarnationId(), files);
+  Map<LocalFile, String> requireFileKeys(BackupSummary summary, List<LocalFile> files)
+      throws IOException {
+    Map<LocalFile, String> keys = listFileKeys(summary.incarnationId());
+    List<LocalFile> missing = files.stream().filter(file -> !keys.containsKey(file)).toList();
     if (!missing.isEmpty()) {
       throw SqlException.of(
           SqlState.DATA_CORRUPTED,
           "backup %s is damaged: %d files are missing or truncated, such as %s",
           summary.name(),
           missing.size(),
-          getFileKey(summary.incarnationId(), missing.getFirst()));
+          getKeyPrefix(summary.incarnationId(), missing.getFirst()));
     }
+    return keys;
   }
 
-  /** Returns those of {@code files} whose object is missing or has another length. */
-  List<LocalFile> listMissingFiles(String incarnationId, List<LocalFile> files) throws IOException {
-    Map<FileId, List<LocalFile>> stored = listFiles(incarnationId);
-    return files.stream()
-        .filter(file -> !stored.getOrDefault(file.id(), List.of()).contains(file))
-        .toList();
+  static String getFileKey(String incarnationId, LocalFile file, long nonce) {
+    return getKeyPrefix(incarnationId, file) + "." + HexFormat.of().toHexDigits(nonce);
   }
 
-  static String getFileKey(String incarnationId, LocalFile file) {
+  /** Returns {@code fileKey} without its nonce. No file has the result for a temporary file. */
+  static String getKeyPrefix(String fileKey) {
+    return fileKey.substring(0, fileKey.lastIndexOf('.'));
+  }
+
+  /** Returns what the keys of all copies of {@code file} have in common. */
+  static String getKeyPrefix(String incarnationId, LocalFile file) {
     HexFormat hex = HexFormat.of();
     return "%s%s/%s/%s.%s"
         .formatted(

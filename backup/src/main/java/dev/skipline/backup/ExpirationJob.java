@@ -55,10 +55,10 @@ public final class ExpirationJob {
             repository.hasSummary(newestName),
             "backup %s was expired while it ran; create another, or expire it by name",
             newestName);
-        checkFilesExist(repository, newestName);
+        BackupContents newest = repository.readContents(newestName);
+        repository.requireFileKeys(newest.summary(), newest.files());
       }
-      Set<String> namedKeys = new HashSet<>();
-      addFileKeys(repository, kept, namedKeys);
+      Set<String> namedPrefixes = collectKeyPrefixes(repository, kept);
       for (Listing backup : expired) {
         lock.checkValid();
         if (backup.state() == State.COMPLETE) {
@@ -68,57 +68,75 @@ public final class ExpirationJob {
       }
       lock.deleteLocks(Set.copyOf(selection.names()));
 
-      // A backup that was taken for interrupted may have been completed; see PendingBackup. One
-      // that
-      // has begun since waits for this job.
-      List<Listing> added = new ArrayList<>(repository.listBackups());
-      added.removeAll(kept);
-      addFileKeys(repository, added, namedKeys);
-      List<ObjectStore.Entry> unnamed =
-          store.listObjects(BackupRepository.FILES).stream()
-              .filter(entry ->
-                  !namedKeys.contains(entry.key())
-                      && BackupRepository.FILE_KEY.matcher(entry.key()).matches())
-              .toList();
-      try {
-        ObjectTasks.runTasks(
-            unnamed,
-            entry -> {
-              lock.checkValid();
-              store.deleteObject(entry.key());
-            });
-      } finally {
-        // A pause between the check and a deletion can outlast the lock, and a whole backup.
-        for (Listing backup : repository.listBackups()) {
-          if (backup.state() == State.COMPLETE && !kept.contains(backup)) {
-            checkFilesExist(repository, backup.name());
-          }
-        }
-      }
+      List<ObjectStore.Entry> deleted = deleteUnnamedFiles(repository, kept, namedPrefixes);
       return new Result(
           expired.stream().map(Listing::name).toList(),
-          unnamed.size(),
-          unnamed.stream().mapToLong(ObjectStore.Entry::byteCount).sum());
+          deleted.size(),
+          deleted.stream().mapToLong(ObjectStore.Entry::byteCount).sum());
     }
   }
 
-  private static void checkFilesExist(BackupRepository repository, String name) throws IOException {
-    BackupContents contents = repository.readContents(name);
-    repository.checkFilesExist(contents.summary(), contents.files());
+  /**
+   * Deletes and returns the files that no backup names. A pause at any point is safe.
+   *
+   * @param namedPrefixes the key prefixes of the files of {@code kept}
+   */
+  private static List<ObjectStore.Entry> deleteUnnamedFiles(
+      BackupRepository repository, List<Listing> kept, Set<String> namedPrefixes)
+      throws IOException {
+    ObjectStore store = repository.getStore();
+    List<ObjectStore.Entry> unnamed = new ArrayList<>(store.listObjects(BackupRepository.FILES));
+    unnamed.removeIf(entry ->
+        !BackupRepository.FILE_KEY.matcher(entry.key()).matches()
+            || namedPrefixes.contains(BackupRepository.getKeyPrefix(entry.key())));
+    if (unnamed.isEmpty()) {
+      return unnamed;
+    }
+    DeletionList list =
+        DeletionList.writeList(store, unnamed.stream().map(ObjectStore.Entry::key).toList());
+    try {
+      Set<String> addedPrefixes = collectAddedKeyPrefixes(repository, kept);
+      unnamed.removeIf(entry -> addedPrefixes.contains(BackupRepository.getKeyPrefix(entry.key())));
+    } catch (IOException | RuntimeException failure) {
+      list.deleteList();
+      throw failure;
+    }
+    ObjectTasks.runTasks(unnamed, entry -> store.deleteObject(entry.key()));
+    list.deleteList();
+    return unnamed;
+  }
+
+  /** Covers the backups besides {@code kept} that may have missed this job's deletion list. */
+  private static Set<String> collectAddedKeyPrefixes(
+      BackupRepository repository, List<Listing> kept) throws IOException {
+    for (Listing backup : repository.listBackups()) {
+      // Even one without a valid lock may only be paused.
+      checkArgument(
+          backup.state() == State.COMPLETE,
+          "backup %s began meanwhile, so no file was deleted; run `backup expire` again after it",
+          backup.name());
+    }
+    // A listing is not atomic. It can miss both the catalog of a backup that was completed during
+    // it and the summary, if an expiration took that backup for interrupted; see PendingBackup.
+    List<Listing> added = new ArrayList<>(repository.listBackups());
+    added.removeAll(kept);
+    return collectKeyPrefixes(repository, added);
   }
 
   /** An unreadable catalog ends the job, since its files are unknown. */
-  private static void addFileKeys(
-      BackupRepository repository, List<Listing> backups, Set<String> keys) throws IOException {
+  private static Set<String> collectKeyPrefixes(BackupRepository repository, List<Listing> backups)
+      throws IOException {
+    Set<String> prefixes = new HashSet<>();
     for (Listing backup : backups) {
       if (backup.state() == State.COMPLETE) {
         BackupContents contents = repository.readContents(backup.name());
         String incarnationId = contents.summary().incarnationId();
         contents
             .files()
-            .forEach(file -> keys.add(BackupRepository.getFileKey(incarnationId, file)));
+            .forEach(file -> prefixes.add(BackupRepository.getKeyPrefix(incarnationId, file)));
       }
     }
+    return prefixes;
   }
 
   private static List<Listing> selectBackups(List<Listing> backups, Selection selection) {

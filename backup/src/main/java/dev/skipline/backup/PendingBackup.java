@@ -5,7 +5,9 @@ import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The lock, the summary and the catalog of a running backup, in the order that protects its files.
@@ -15,6 +17,7 @@ final class PendingBackup implements AutoCloseable {
   private final ObjectStore store;
   private final BackupSummary summary;
   private final RepositoryLock lock;
+  private final long nonce = new SecureRandom().nextLong();
 
   PendingBackup(BackupRepository repository, BackupSummary summary) throws IOException {
     this.repository = repository;
@@ -23,9 +26,9 @@ final class PendingBackup implements AutoCloseable {
     lock = new RepositoryLock(store, summary.name());
   }
 
-  /** Returns once the backup may rely on the files that it finds in the repository. */
-  void beginBackup(BackupListener listener) throws IOException, InterruptedException {
-    // An expiration either lists this summary and is refused, or is awaited.
+  /** Announces the backup, and returns the stored files that it may rely on. */
+  List<LocalFile> beginBackup(BackupListener listener) throws IOException, InterruptedException {
+    // An expiration either lists this summary and is refused, or has written its DeletionList.
     store.writeObject(getSummaryKey(), CatalogCodec.encodeRecord(summary));
     try {
       // Of two clusters that found the location empty, at least one now lists the other's summary.
@@ -40,6 +43,12 @@ final class PendingBackup implements AutoCloseable {
       }
       Thread.sleep(BackupPolicy.RETRY_INTERVAL);
     }
+    return repository.listReusableFiles(summary.incarnationId());
+  }
+
+  /** Returns the key of this backup's copy of {@code file}, which no other backup writes. */
+  String getFileKey(LocalFile file) {
+    return BackupRepository.getFileKey(summary.incarnationId(), file, nonce);
   }
 
   /**
@@ -47,7 +56,8 @@ final class PendingBackup implements AutoCloseable {
    * either keeps the files of this catalog, or this method misses the summary.
    */
   void publishCatalog(CatalogSnapshot snapshot, List<LocalFile> files) throws IOException {
-    int missingCount = repository.listMissingFiles(summary.incarnationId(), files).size();
+    Map<LocalFile, String> keys = repository.listFileKeys(summary.incarnationId());
+    long missingCount = files.stream().filter(file -> !keys.containsKey(file)).count();
     if (missingCount > 0) {
       throw new IOException(
           missingCount + " files were deleted from the location during the backup; run it again");

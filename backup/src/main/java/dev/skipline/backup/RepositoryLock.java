@@ -12,9 +12,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * Keeps an expiration from deleting the files that a running backup has found in the store. Each
- * writes and renews {@code locks/NAME}, a backup also its summary, and only then looks for the
- * other, so at least one sees the other. Ages are measured on the store's clock.
+ * Keeps commands from overlapping, which would waste their work. Each writes and renews {@code
+ * locks/NAME}, and only then looks for the others. Ages are measured on the store's clock. A pause
+ * can outlast a lock, so files are protected by {@link DeletionList} instead.
  */
 final class RepositoryLock implements AutoCloseable {
   static final String EXPIRATION_PREFIX = "expire-";

@@ -92,16 +92,17 @@ public final class RestoreJob {
     RestoreEditor.checkTarget(startState, preview, selection == null);
     PlacementInput.checkAcceptsFiles(startState);
     Map<FileId, LocalFile> originals = Maps.uniqueIndex(contents.files(), LocalFile::id);
-    repository.checkFilesExist(
-        contents.summary(),
-        BackupState.listParts(preview).stream()
-            .flatMap(part -> CatalogState.listFiles(part).stream())
-            .map(file -> requireNonNull(originals.get(file.id())))
-            .toList());
+    Map<LocalFile, String> keys =
+        repository.requireFileKeys(
+            contents.summary(),
+            BackupState.listParts(preview).stream()
+                .flatMap(part -> CatalogState.listFiles(part).stream())
+                .map(file -> requireNonNull(originals.get(file.id())))
+                .toList());
 
     long writeId = beginWrite(startState, preview);
     try {
-      return restoreFiles(writeId, originals, startState);
+      return restoreFiles(writeId, originals, keys, startState);
     } catch (SqlException failure) {
       if (failure.getState() == SqlState.DATA_CORRUPTED) {
         cluster.closeWrite(writeId);
@@ -158,13 +159,16 @@ public final class RestoreJob {
   }
 
   private Result restoreFiles(
-      long writeId, Map<FileId, LocalFile> originals, CatalogState startState) {
+      long writeId,
+      Map<FileId, LocalFile> originals,
+      Map<LocalFile, String> keys,
+      CatalogState startState) {
     CatalogState state = cluster.readState();
     int firstProjectionId = getRestore(state, writeId).firstProjectionId();
     CatalogState restored =
         selectContents(requireNonNull(state.openWrites().get(writeId)), firstProjectionId);
     List<Part> parts = BackupState.listParts(restored);
-    assignFileIds(writeId, parts, originals);
+    assignFileIds(writeId, parts, originals, keys);
     long byteCount = CatalogState.countBytes(parts);
     cluster.listener().setTotalBytes(byteCount);
 
@@ -197,7 +201,11 @@ public final class RestoreJob {
   }
 
   /** A file's index is that in the backup's list, so it is the same in every attempt. */
-  private void assignFileIds(long writeId, List<Part> parts, Map<FileId, LocalFile> originals) {
+  private void assignFileIds(
+      long writeId,
+      List<Part> parts,
+      Map<FileId, LocalFile> originals,
+      Map<LocalFile, String> keys) {
     Map<FileId, Integer> indexes = new HashMap<>();
     contents.files().forEach(file -> indexes.put(file.id(), indexes.size()));
     for (Part part : parts) {
@@ -208,7 +216,7 @@ public final class RestoreJob {
         files.put(
             original.id(),
             new RestoredFile(
-                BackupRepository.getFileKey(contents.summary().incarnationId(), original),
+                requireNonNull(keys.get(original)),
                 new LocalFile(
                     id, original.byteCount(), original.checksum(), original.fingerprint()),
                 index < part.segments().size() ? Bucket.ofSegment(part, index) : null));

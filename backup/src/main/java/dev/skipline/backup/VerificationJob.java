@@ -31,6 +31,7 @@ public final class VerificationJob {
   private final BackupSummary summary;
   private final boolean deletesDamaged;
   private final BackupListener listener;
+  private final Map<LocalFile, String> fileKeys;
   private final Map<FileId, LocalFile> pendingFiles = new ConcurrentHashMap<>();
   private final Set<String> damagedKeys = new ConcurrentSkipListSet<>();
 
@@ -38,7 +39,9 @@ public final class VerificationJob {
       BackupRepository repository,
       BackupSummary summary,
       boolean deletesDamaged,
-      BackupListener listener) {
+      BackupListener listener)
+      throws IOException {
+    fileKeys = repository.listFileKeys(summary.incarnationId());
     this.deletesDamaged = deletesDamaged;
     this.repository = repository;
     this.summary = summary;
@@ -49,8 +52,8 @@ public final class VerificationJob {
    * Returns the keys of the files that are missing or damaged.
    *
    * @param cluster any cluster, whose storage nodes then read the files; null to read them here
-   * @param deletesDamaged whether to delete files with wrong content. Missing and truncated files
-   *     are left to the next backup, which may replace them while this job runs.
+   * @param deletesDamaged whether to delete files with wrong content. No backup writes their keys
+   *     again, so a deletion may be late.
    */
   public static List<String> verifyBackup(
       BackupRepository repository,
@@ -62,11 +65,12 @@ public final class VerificationJob {
     VerificationJob job =
         new VerificationJob(repository, contents.summary(), deletesDamaged, listener);
     listener.setTotalBytes(contents.summary().byteCount());
-    contents.files().forEach(file -> job.pendingFiles.put(file.id(), file));
-    for (LocalFile file :
-        repository.listMissingFiles(contents.summary().incarnationId(), contents.files())) {
-      job.damagedKeys.add(job.getKey(file));
-      job.pendingFiles.remove(file.id());
+    for (LocalFile file : contents.files()) {
+      if (job.fileKeys.containsKey(file)) {
+        job.pendingFiles.put(file.id(), file);
+      } else {
+        job.damagedKeys.add(BackupRepository.getKeyPrefix(job.summary.incarnationId(), file));
+      }
     }
     if (cluster != null) {
       job.verifyOnNodes(cluster);
@@ -136,6 +140,6 @@ public final class VerificationJob {
   }
 
   private String getKey(LocalFile file) {
-    return BackupRepository.getFileKey(summary.incarnationId(), file);
+    return requireNonNull(fileKeys.get(file));
   }
 }

@@ -1,5 +1,6 @@
 package dev.skipline.backup;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +48,7 @@ class RepositoryRaceTest {
       };
 
   @TempDir Path directory;
+  private final Map<Integer, String> firstKeysByIndex = new HashMap<>();
   private ObjectStore store;
 
   @BeforeEach
@@ -175,25 +179,95 @@ class RepositoryRaceTest {
     assertThat(
             VerificationJob.verifyBackup(
                 repository, repository.readContents(getName(20)), null, true, LISTENER))
-        .containsExactly(getFileKey(1));
+        .containsExactly(BackupRepository.getKeyPrefix(CLUSTER_ID, describeFile(1)));
     assertThat(verifyBackup(30)).isEmpty();
   }
 
-  @Test
-  void expirationThatOutlivesItsLockReportsTheBackupThatItHasDamaged() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"list files/", "put deletions/.*", "delete files/.*", "delete deletions/.*"})
+  void expirationThatOutlivesItsLockKeepsTheFilesOfALaterBackup(String pausedCall)
+      throws Exception {
     storeFile(2);
     Action pauseExpiration =
         () -> {
-          for (ObjectStore.Entry lock : store.listObjects("locks/")) {
-            Files.setLastModifiedTime(directory.resolve(lock.key()), FileTime.fromMillis(0));
-          }
-          createBackup(20, 2);
+          invalidateLocks();
+          createBackup(20, 1, 2);
+          expireBackups(openRepository());
+          createBackup(30, 1, 2);
         };
-    assertThatThrownBy(() -> expireBackups(interleave("delete files/.*", pauseExpiration)))
-        .hasMessageContaining(getName(20) + " is damaged");
-    assertThat(verifyBackup(20))
-        .as("K35 no longer fails: expect no damage, and remove its known issue in README.md")
-        .containsExactly(getFileKey(2));
+    expireBackups(interleave(pausedCall, pauseExpiration));
+    assertThat(verifyBackup(20)).isEmpty();
+    assertThat(verifyBackup(30)).isEmpty();
+    assertThat(store.listObjects("files/")).hasSize(2);
+    assertThat(store.listObjects("deletions/")).isEmpty();
+  }
+
+  @Test
+  void expirationKeepsTheFilesThatAPausedBackupHasFound() throws Exception {
+    storeFile(2);
+    try (PendingBackup backup = new PendingBackup(openRepository(), createSummary(20))) {
+      invalidateLocks();
+      Action beginBackup =
+          () -> {
+            invalidateLocks();
+            store.writeObject("locks/" + getName(20), new byte[1]);
+            assertThat(backup.beginBackup(LISTENER)).contains(describeFile(2));
+            invalidateLocks();
+          };
+      assertThatThrownBy(() -> expireBackups(interleave("list files/", beginBackup)))
+          .hasMessageContaining(getName(20) + " began meanwhile");
+      backup.publishCatalog(SNAPSHOT, List.of(describeFile(2)));
+    }
+    assertThat(verifyBackup(20)).isEmpty();
+    assertThat(store.listObjects("deletions/")).isEmpty();
+  }
+
+  @Test
+  void failedDeletionMayTakeEffectAfterLaterCommands() throws Exception {
+    storeFile(2);
+    Action failDeletion =
+        () -> {
+          throw new IOException("timeout");
+        };
+    assertThatThrownBy(() -> expireBackups(interleave("delete files/.*", failDeletion)))
+        .hasMessageContaining("timeout");
+    createBackup(20, 2);
+    expireBackups(openRepository());
+    createBackup(30, 2);
+    assertThat(store.listObjects("files/")).hasSize(2);
+    Action deleteFile = () -> Files.delete(getFilePath(2));
+    BackupRepository repository = interleave("open files/.*", deleteFile);
+    assertThat(
+            VerificationJob.verifyBackup(
+                repository, repository.readContents(getName(30)), null, false, LISTENER))
+        .isEmpty();
+    assertThat(verifyBackup(20)).isEmpty();
+  }
+
+  @Test
+  void pausedVerificationKeepsTheCopyThatReplacedADamagedFile() throws Exception {
+    byte[] damagedContent = createContent(1);
+    damagedContent[0] = 1;
+    Files.write(getFilePath(1), damagedContent);
+    Action replaceFile =
+        () -> {
+          Files.delete(getFilePath(1));
+          createBackup(20, 1);
+        };
+    BackupRepository repository = interleave("delete files/.*", replaceFile);
+    assertThat(
+            VerificationJob.verifyBackup(
+                repository, repository.readContents(getName(10)), null, true, LISTENER))
+        .hasSize(1);
+    assertThat(verifyBackup(10)).isEmpty();
+    assertThat(verifyBackup(20)).isEmpty();
+  }
+
+  private void invalidateLocks() throws IOException {
+    for (ObjectStore.Entry lock : store.listObjects("locks/")) {
+      Files.setLastModifiedTime(directory.resolve(lock.key()), FileTime.fromMillis(0));
+    }
   }
 
   private BackupRepository openRepository() throws IOException {
@@ -206,9 +280,11 @@ class RepositoryRaceTest {
 
   private void createBackup(long backupId, int... fileIndexes) throws Exception {
     try (PendingBackup backup = new PendingBackup(openRepository(), createSummary(backupId))) {
-      backup.beginBackup(LISTENER);
+      List<LocalFile> reusableFiles = backup.beginBackup(LISTENER);
       for (int index : fileIndexes) {
-        storeFile(index);
+        if (!reusableFiles.contains(describeFile(index))) {
+          storeFile(index, backup.getFileKey(describeFile(index)));
+        }
       }
       backup.publishCatalog(
           SNAPSHOT, IntStream.of(fileIndexes).mapToObj(RepositoryRaceTest::describeFile).toList());
@@ -227,17 +303,20 @@ class RepositoryRaceTest {
         repository, repository.readContents(getName(backupId)), null, false, LISTENER);
   }
 
+  /** Stores a file as an interrupted backup leaves it. */
   private LocalFile storeFile(int index) throws IOException {
-    store.writeObject(getFileKey(index), createContent(index));
+    storeFile(index, BackupRepository.getFileKey(CLUSTER_ID, describeFile(index), 0));
     return describeFile(index);
   }
 
-  private Path getFilePath(int index) {
-    return directory.resolve(getFileKey(index));
+  private void storeFile(int index, String key) throws IOException {
+    store.writeObject(key, createContent(index));
+    firstKeysByIndex.putIfAbsent(index, key);
   }
 
-  private static String getFileKey(int index) {
-    return BackupRepository.getFileKey(CLUSTER_ID, describeFile(index));
+  /** Returns the path of the file's first copy. */
+  private Path getFilePath(int index) {
+    return directory.resolve(requireNonNull(firstKeysByIndex.get(index)));
   }
 
   private static LocalFile describeFile(int index) {

@@ -21,7 +21,7 @@ final class BackupProtocol {
   static final int PIECE_BYTES = 1 << 20;
 
   private static final Pattern FILE_KEY =
-      Pattern.compile("files/[^/]+/\\p{XDigit}{2}/[-\\d]+(\\.\\p{XDigit}{8}){2}");
+      Pattern.compile("files/[^/]+/\\p{XDigit}{2}/[-\\d]+(\\.\\p{XDigit}{8}){2}\\.\\p{XDigit}{16}");
   private static final Pattern EXISTING_KEY = Pattern.compile("backups/[^/]+\\.(summary|catalog)");
   private static final Pattern SCRATCH_KEY = Pattern.compile("locks/probe-[^/]+");
 
