@@ -32,9 +32,7 @@ A file's new ID is its index in the backup, so a second attempt finds the first 
 the write has a lease of 6 hours instead of 20 s. A restore that was killed after 972 of 2,284 MB, and repeated 28 s later, copied only the rest.
 
 - A backup stores the catalog's own snapshot, so new definitions need no code here. The price is that the snapshot's encoding must stay readable for ever, which data directories require already.
-- Rows carry load numbers, so the target's IDs skip those of the backup. If the backup is of a later *generation*, after an `--accept-data-loss`,
-  the target no longer collects the files of its own earlier aborted writes. An `--accept-data-loss` from a catalog backup that precedes such a restore could also reuse its IDs. That is K36, which `BackupStateTest` shows.
-  A fix has to record the imported range of IDs and load versions where a lossy restore can read it, such as in the markers' names.
+- Rows carry load numbers, so the target's IDs skip those of the backup. See [imported IDs](#imported-ids).
 - A whole restore keeps the IDs of tables, to which comments and grants refer. A transaction or temporary table of the new cluster may have taken the same ID, and then fails.
 - New file IDs hide which parts precede a change of `cluster_by`. If any does, compaction sorts the whole table again.
 - A standby cluster that applies each backup would shorten the recovery to minutes. It is not built: the second site has the files, and needs a full restore.
@@ -71,9 +69,36 @@ of another. Its tests of the first two fixes above failed with those fixes undon
 | A caller with the cluster secret could have a node read or replace any file of its user, since location and key were free. | Nodes accept only keys of the layout. |
 | `verify` on a cluster did not check the feature level, so it could call old nodes. | It checks it. Tested by hand. |
 
-K35 remains: a lock is a lease, and no store makes a deletion conditional on another object. An `expire` that pauses for over 2 minutes between its check of the lock and
-a deletion can delete a file that a new backup has reused or copied. It now reports that backup as damaged. If `create` never ignored a lock, one crashed `expire` would stop all backups.
-Keys that no later backup reuses would close the gap, but an interrupted backup could then not be resumed from a listing.
+## Delayed deletions
+
+A lock is a lease, and no store makes a deletion conditional on another object. So an `expire` that paused for over 2 minutes could delete a file that a new backup
+had reused or copied again, and a paused `verify --delete-damaged` could delete the copy that had replaced a damaged one (K35).
+
+| Option | Verdict |
+|---|---|
+| `create` never ignores a lock | One crashed `expire` stops all backups. |
+| A deletion list, and `create` fails on a listed key | The files of an interrupted backup are both listed and live, so a crash still stops all backups. |
+| A list, and a new key that the backup's catalog records | A new copy would no longer heal older backups. |
+| A list, and a nonce per `create` in every key (chosen) | No backup writes another's key, so `verify` needs no list. Catalogs name files by identity, and a listing finds a copy, which also resumes a backup. |
+
+Only its writer deletes a list, and not after a failed deletion, which may still arrive. Deleting a list whose files are gone was rejected: a late upload could
+bring one back. The price is one leftover object per crashed `expire`, and a second copy of a file until no backup names it. An `expire` during which a backup begins now deletes no files, and says so.
+
+## Imported IDs
+
+A backup whose source ran `--accept-data-loss` has IDs of a later *generation*. Its restore moved the target's IDs there, but not its position, from which a lossy restore
+learns the used generations. That could assign file IDs and load versions again, and the target stopped collecting its earlier orphans (K36).
+
+| Option | Verdict |
+|---|---|
+| Refuse such backups | They could never be restored. |
+| Renumber | Load numbers are in the files. |
+| Put the range in the markers' names | Nodes without markers would not know it. |
+| Begin an incarnation whose ID has the range (chosen) | Every node stores that ID, and lossy restores already read it. |
+
+It is an ordinary restore without data loss, but of a working catalog, so it is limited to unused ones; others refuse the backup. An unused catalog is in the first
+generation, which has lost no entry, so all its closed writes are known and their orphans are collected.
+The first version passed the simulation and relied on announcements, which the nodes of a working catalog do not send.
 
 ## Rates
 

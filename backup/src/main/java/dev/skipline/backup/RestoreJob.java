@@ -100,6 +100,9 @@ public final class RestoreJob {
                 .map(file -> requireNonNull(originals.get(file.id())))
                 .toList());
 
+    if (RestoreEditor.needsIncarnation(startState, backup.nextId())) {
+      cluster.catalog().recordImportedId(backup.nextId());
+    }
     long writeId = beginWrite(startState, preview);
     try {
       return restoreFiles(writeId, originals, keys, startState);

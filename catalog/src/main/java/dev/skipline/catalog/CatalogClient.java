@@ -271,6 +271,11 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     return connection.submitCommand(command, WRITE_TIMEOUT);
   }
 
+  /** Begins an incarnation that records the next ID of a backup, and waits until it serves. */
+  public void recordImportedId(long importedId) {
+    connection.callLeader(CatalogProtocol.RECORD_IMPORTED_ID, importedId, SNAPSHOT_TIMEOUT);
+  }
+
   public ClusterHealth fetchClusterHealth() {
     return callLeader(CatalogProtocol.GET_HEALTH, Empty.INSTANCE);
   }

@@ -185,6 +185,9 @@ public final class CatalogProtocol {
   public static final RpcMethod<RestoreRequest, Long> RESTORE =
       new RpcMethod<>("catalog.restore", RestoreRequest.class, Long.class).asBulk();
 
+  public static final RpcMethod<Long, Long> RECORD_IMPORTED_ID =
+      new RpcMethod<>("catalog.record_imported_id", Long.class, Long.class).asBulk();
+
   public static final RpcMethod<Membership, Empty> SET_MEMBERS =
       new RpcMethod<>("catalog.setMembers", Membership.class, Empty.class);
 

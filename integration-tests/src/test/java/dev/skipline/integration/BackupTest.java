@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
+import dev.skipline.backup.BackupContents;
 import dev.skipline.backup.BackupJob;
 import dev.skipline.backup.BackupListener;
 import dev.skipline.backup.BackupRepository;
@@ -18,6 +19,8 @@ import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.backup.store.StoreSource;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.BackupState.RelationName;
+import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.cli.CommandLines;
 import dev.skipline.cli.admin.BackupCommand;
 import dev.skipline.rpc.RpcClient;
@@ -115,6 +118,27 @@ class BackupTest {
             runOnCluster(cluster, "restore", location, "--table=stored", "--as=no.calls").errors())
         .contains("schema \"no\" does not exist");
     cluster.executeSql("DROP TABLE reports.old CASCADE");
+  }
+
+  @Test
+  void restoresABackupOfALaterGenerationOnlyIntoANewCluster() throws Exception {
+    String location = directory.toString();
+    Path catalog = directory.resolve("backups/" + createBackup(location).name() + ".catalog");
+    var contents = CatalogCodec.decodeRecord(BackupContents.class, Files.readAllBytes(catalog));
+    var snapshot = CatalogSnapshot.of(contents.snapshot().toState().beginNewGeneration());
+    Files.write(
+        catalog,
+        CatalogCodec.encodeRecord(
+            new BackupContents(contents.summary(), snapshot, contents.files())));
+    assertThat(runOnCluster(cluster, "restore", location, "--table=stored", "--as=later").errors())
+        .contains("restore it into that cluster or a new one");
+    try (TestCluster target = TestCluster.start(1, 1, "-XX:TieredStopAtLevel=1")) {
+      runOnCluster(target, "restore", location).assertSuccess();
+      runOnCluster(target, "restore", location, "--table=stored", "--as=later").assertSuccess();
+      assertThat(collectAnswers(target, "later")).isEqualTo(collectAnswers(cluster, "stored"));
+      target.executeSql("CREATE TABLE written AS SELECT 1 AS id");
+      assertThat(target.queryRows("TABLE written")).containsExactly("1");
+    }
   }
 
   @Test

@@ -13,7 +13,11 @@ class BackupProtocolTest {
   /** A node decodes a request with the same constructors. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"notes.txt", "files/a/01/1-1.00000000.00000000.0000000000000000/../x", "locks/probe-/../x"})
+      strings = {
+        "notes.txt",
+        "files/a/01/1-1.00000000.00000000.0000000000000000/../x",
+        "locks/probe-/../x"
+      })
   void requestsNameOnlyKeysOfTheBackupLayout(String key) {
     StoreLocation location = new StoreLocation("/backups", null);
     LocalFile file = LocalFile.of(new FileId(1, 1), new byte[1]);

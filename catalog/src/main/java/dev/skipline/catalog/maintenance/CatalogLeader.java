@@ -275,6 +275,16 @@ public final class CatalogLeader implements AutoCloseable {
   /** Returns the load version once the restored catalog serves it. */
   public long restoreCatalog(RestoreRequest request) throws InterruptedException {
     history.restoreCatalog(request, UUID.randomUUID().toString());
+    return awaitServedVersion();
+  }
+
+  /** Returns the load version once the catalog serves an incarnation with {@code importedId}. */
+  public long recordImportedId(long importedId) throws InterruptedException {
+    history.recordImportedId(importedId, UUID.randomUUID().toString());
+    return awaitServedVersion();
+  }
+
+  private long awaitServedVersion() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + RESTORE_TIMEOUT.toNanos();
     while (true) {
       try {

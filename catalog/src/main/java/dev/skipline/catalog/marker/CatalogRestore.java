@@ -14,6 +14,7 @@ import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.IncarnationStart;
 import dev.skipline.catalog.state.Lineage;
 import dev.skipline.catalog.state.NodeHealth;
 import dev.skipline.catalog.state.RecoveryInfo;
@@ -37,12 +38,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param current the state that the restore would replace
  * @param findOtherQuorum describes members of a state that may still be serving it
+ * @param importedId see {@link IncarnationStart}; 0 to keep that of the earlier incarnations
  */
 record CatalogRestore(
     MarkerReader reader,
     CatalogState current,
     Announcements announcements,
-    Function<CatalogState, @Nullable String> findOtherQuorum) {
+    Function<CatalogState, @Nullable String> findOtherQuorum,
+    long importedId) {
   /** The epochs of one incarnation, so that no marker of an earlier one can be the newest. */
   private static final long EPOCHS_PER_INCARNATION = 1_000_000_000L;
 
@@ -194,10 +197,12 @@ record CatalogRestore(
     boolean precedesIncarnations = restored.recovery().memberSets().isEmpty();
     long usedPosition =
         Math.max(markerPosition, precedesIncarnations ? LAST_UNRECORDED_POSITION : 0);
+    long maxImportedId = importedId;
     for (String restoreId : restoreIds) {
       IncarnationStart start = IncarnationStart.parseId(restoreId);
       usedEpoch = Math.max(usedEpoch, start.epoch());
       usedPosition = Math.max(usedPosition, start.position());
+      maxImportedId = Math.max(maxImportedId, start.importedId());
     }
     long epoch = (usedEpoch / EPOCHS_PER_INCARNATION + 1) * EPOCHS_PER_INCARNATION;
     CatalogState state = restored;
@@ -205,9 +210,10 @@ record CatalogRestore(
       state = markAbsentNodesDown(restored, replies, nonce);
       do {
         state = state.beginNewGeneration();
-      } while (state.position() <= usedPosition);
+      } while (state.position() <= Math.max(usedPosition, maxImportedId));
     }
-    restoreIds.add(new IncarnationStart(epoch, state.position() + 1).formatId(nonce));
+    restoreIds.add(
+        new IncarnationStart(epoch, state.position() + 1, maxImportedId).formatId(nonce));
     RecoveryInfo recovery =
         new RecoveryInfo(
             state.recovery().position(),

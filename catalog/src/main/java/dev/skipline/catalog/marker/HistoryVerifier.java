@@ -10,9 +10,11 @@ import dev.skipline.catalog.marker.MarkerReader.RollForward;
 import dev.skipline.catalog.raft.AppliedLog;
 import dev.skipline.catalog.raft.LeaderLog;
 import dev.skipline.catalog.raft.MemberStatus;
+import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.RestoreEditor;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
@@ -122,7 +124,7 @@ public final class HistoryVerifier {
     if (log.getState().clusterId().isEmpty()) {
       log.commitCommand(initialization);
     }
-    installState(createRestore().planStateForLateNodes(log.getVoterSets()));
+    installState(createRestore(0).planStateForLateNodes(log.getVoterSets()));
     if (hasAnnouncedNewerMarkers()) {
       log.setMarkedPosition(LeaderLog.UNVERIFIED);
     }
@@ -297,13 +299,39 @@ public final class HistoryVerifier {
    */
   public synchronized void restoreCatalog(RestoreRequest request, String nonce) {
     verifyHistory();
-    CatalogRestore restore = createRestore();
+    CatalogRestore restore = createRestore(0);
     boolean isWorking = findRefusal() == null && !writer.areAllHoldersDown();
     installState(restore.planState(request, isWorking, nonce, log.getVoterSets()));
   }
 
-  private CatalogRestore createRestore() {
-    return new CatalogRestore(reader, log.getState(), announcements, this::findOtherQuorum);
+  /**
+   * Begins an incarnation that records {@code importedId}, if the restore of a backup needs one. It
+   * is a restore without data loss, and is served like one.
+   */
+  public synchronized void recordImportedId(long importedId, String nonce) {
+    checkVerified();
+    CatalogRestore restore = createRestore(importedId);
+    CatalogState state = restore.current();
+    if (!RestoreEditor.needsIncarnation(state, importedId)) {
+      return;
+    }
+    // A restore calls only announced nodes, and those of a working catalog do not announce.
+    for (Reply reply : search.findNewestState(state, state.getIncarnationId()).replies()) {
+      announcements.recordAnnouncement(
+          new Announcement(
+              reply.source().address(),
+              state.getIncarnationId(),
+              state.clusterId(),
+              reply.source().target().nodeId(),
+              reply.coverage()));
+    }
+    var request = new RestoreRequest(CatalogCodec.encodeRecord(CatalogSnapshot.of(state)), false);
+    installState(restore.planState(request, false, nonce, log.getVoterSets()));
+  }
+
+  private CatalogRestore createRestore(long importedId) {
+    return new CatalogRestore(
+        reader, log.getState(), announcements, this::findOtherQuorum, importedId);
   }
 
   private void installState(@Nullable CatalogState restored) {

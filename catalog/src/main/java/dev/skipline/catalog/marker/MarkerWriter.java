@@ -18,6 +18,7 @@ import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.CommandResult;
+import dev.skipline.catalog.state.IncarnationStart;
 import dev.skipline.catalog.state.RecoveryInfo;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;

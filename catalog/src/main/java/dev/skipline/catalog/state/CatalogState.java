@@ -320,9 +320,14 @@ public record CatalogState(
 
   /** Returns whether the write has committed or aborted, so that it can add no more files. */
   public boolean isWriteClosed(long writeId) {
+    // The first generation has lost no entry. Only the restore of a backup changes its ID range.
     return writeId < nextId
-        && writeId / ID_RANGE_SIZE == nextId / ID_RANGE_SIZE
+        && (position < GENERATION_SIZE || writeId / ID_RANGE_SIZE == nextId / ID_RANGE_SIZE)
         && !openWrites.containsKey(writeId);
+  }
+
+  boolean isInLaterIdRange(long id) {
+    return id / ID_RANGE_SIZE > nextId / ID_RANGE_SIZE;
   }
 
   /** Returns the size of one replica of {@code parts}. */

@@ -51,6 +51,25 @@ public final class RestoreEditor {
     }
   }
 
+  /**
+   * Returns whether a new incarnation must record {@code firstId} before a restore takes its IDs
+   * from there. A restore that accepts data loss could otherwise assign them again. Throws if the
+   * cluster is in use, since a new incarnation would interrupt it.
+   */
+  public static boolean needsIncarnation(CatalogState state, long firstId) {
+    if (!state.isInLaterIdRange(firstId)) {
+      return false;
+    }
+    if (!state.isUnused()) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the backup's next ID %d is in a later range than this cluster's %d, because its source has run `admin restore --accept-data-loss`; restore it into that cluster or a new one",
+          firstId,
+          state.nextId());
+    }
+    return IncarnationStart.parseId(state.getIncarnationId()).importedId() < firstId;
+  }
+
   static long beginRestore(StateEditor editor, CatalogCommand.BeginRestore command) {
     Map<Long, PendingRestore> restores = PendingRestore.collectRestores(editor.previous);
     for (Map.Entry<Long, PendingRestore> open : restores.entrySet()) {
@@ -58,6 +77,10 @@ public final class RestoreEditor {
         return open.getKey();
       }
     }
+    checkArgument(
+        !needsIncarnation(editor.previous, command.firstId()),
+        "the catalog's incarnation does not record the backup's next ID %s; run the restore again",
+        command.firstId());
     if (command.isWholeCatalog()) {
       // Their IDs may be in this backup, and the disks may not hold the files of all.
       editor.openWrites = editor.openWrites.minusAll(restores.keySet());

@@ -18,13 +18,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores from abandoned, damaged and foreign histories, in a simulation without loads. */
 class RestoreHistoryTest {
+  private static final String WITHOUT_TABLE = "without-table";
   private static final int STEP_COUNT = 400;
   private static final long GENERATION_SIZE = 1_000_000_000_000L;
 
@@ -35,12 +38,14 @@ class RestoreHistoryTest {
   private byte[] backup;
 
   @BeforeEach
-  void startCluster() {
+  void startCluster(TestInfo test) {
     members.forEach(Member::start);
     runSteps();
     backupWithoutNodes = encodeBackup(getServedState());
     startNodes(nodes);
-    assertThat(createTable("first")).isTrue();
+    if (!test.getTags().contains(WITHOUT_TABLE)) {
+      assertThat(createTable("first")).isTrue();
+    }
     backup = encodeBackup(getServedState());
   }
 
@@ -118,6 +123,35 @@ class RestoreHistoryTest {
     var registration = new CatalogCommand.RegisterNode(nodeId, addedNode.address, addedNode.zone);
     assertThatThrownBy(() -> getLeader().commitCommand(registration))
         .hasMessage("storage node %d does not exist", nodeId);
+  }
+
+  @Tag(WITHOUT_TABLE)
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "3, false", "0, true", "1, true"})
+  void lossyRestoreSkipsTheIdsThatABackupHasImported(int nodeCount, boolean isRebuiltBefore) {
+    long abortedId = getServedState().nextId();
+    getLeader().commitCommand(new CatalogCommand.BeginStagedWrite(CatalogState.NO_TABLE_ID));
+    getLeader().commitCommand(new CatalogCommand.AbortWrite(abortedId));
+    long importedId = CatalogState.EMPTY.beginNewGeneration().beginNewGeneration().nextId();
+    getLeader().history.recordImportedId(importedId, "import");
+    runSteps();
+    getLeader().commitCommand(new CatalogCommand.BeginRestore("key", true, importedId, 0));
+    assertThat(createTable("lost")).isTrue();
+    if (isRebuiltBefore) {
+      loseCatalog(nodes);
+      restoreCatalog(null, false);
+    }
+    CatalogState lost = getServedState();
+    assertThat(lost.nextId()).isGreaterThan(importedId);
+    assertThat(lost.isWriteClosed(abortedId)).isTrue();
+
+    nodes.forEach(RestoreHistoryTest::deleteMarkers);
+    loseCatalog(nodes.subList(0, nodeCount));
+    restoreCatalog(backup, true);
+    startNodes(nodes);
+    assertThat(createTable("second")).isTrue();
+    assertThat(getServedState().loadVersion()).isGreaterThan(lost.nextId());
+    assertThat(getServedState().isWriteClosed(importedId + 1)).isFalse();
   }
 
   @Test

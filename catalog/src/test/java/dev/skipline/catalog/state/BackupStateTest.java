@@ -1,6 +1,7 @@
 package dev.skipline.catalog.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
@@ -88,20 +89,14 @@ class BackupStateTest {
     assertThat(restoreUser(reader)).isEqualTo(reader);
   }
 
-  /** The correct outcomes are a write that stays closed, and an ID that is not assigned again. */
   @Test
-  void restoreFromALaterGenerationConfusesTheIdsOfTheTarget() {
-    String description =
-        "K36 no longer fails: invert this, and remove its known issue in README.md";
-    long abortedId = catalog.beginWrite();
-    catalog.submitCommand(new CatalogCommand.AbortWrite(abortedId));
-    CatalogState catalogBackup = catalog.getState();
+  void restoreFromALaterGenerationNeedsANewClusterThatHasRecordedIt() {
     long sourceNextId = CatalogState.EMPTY.beginNewGeneration().nextId();
-    long writeId =
-        catalog.submitCommand(new CatalogCommand.BeginRestore("key", false, sourceNextId, 0));
-
-    assertThat(catalog.getState().isWriteClosed(abortedId)).as(description).isFalse();
-    assertThat(catalogBackup.beginNewGeneration().nextId()).as(description).isLessThan(writeId);
+    var command = new CatalogCommand.BeginRestore("key", false, sourceNextId, 0);
+    assertThatThrownBy(() -> catalog.submitCommand(command))
+        .hasMessageContaining("restore it into that cluster or a new one");
+    assertThatThrownBy(() -> new TestCatalog(3, 1).submitCommand(command))
+        .hasMessageContaining("does not record");
   }
 
   private static User restoreUser(User user) {

@@ -126,6 +126,8 @@ public final class CatalogNode implements AutoCloseable {
     server.registerBlocking(
         CatalogProtocol.RESTORE, request -> getLeader().restoreCatalog(request));
     server.registerBlocking(
+        CatalogProtocol.RECORD_IMPORTED_ID, id -> getLeader().recordImportedId(id));
+    server.registerBlocking(
         CatalogProtocol.SET_MEMBERS,
         request -> {
           getLeader().setMembers(request.members());
