@@ -12,12 +12,16 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A column in the form in which {@link RowPacker} writes it to the cells of {@link PackedRows}. */
 public final class CellColumn {
   /** With more entries per row, finding the used ones costs more than it saves. */
   private static final int MAX_ENTRIES_PER_ROW = 32;
+
+  /** A dictionary with codes of one byte is written whole if it is small beside the rows. */
+  private static final int MAX_WHOLE_ENTRIES = 1 << Byte.SIZE;
 
   /** The strings of the rows, or else the encoded dictionary, precede the numbers. */
   final @Nullable TextVector text;
@@ -26,6 +30,7 @@ public final class CellColumn {
   final boolean @Nullable [] nulls;
   final long[] numbers;
   final long base;
+  final long range;
   final int width;
   final int format;
 
@@ -36,9 +41,22 @@ public final class CellColumn {
     numbers = toNumbers(column);
     LongBounds bounds = LongBounds.of(numbers, column.size());
     base = bounds.min();
-    long range = bounds.max() - base;
+    range = bounds.max() - base;
     width = Long.BYTES - Long.numberOfLeadingZeros(range) / Byte.SIZE;
     format = textFormat | (nulls == null ? 0 : PackedRows.HAS_NULLS);
+  }
+
+  /**
+   * Whether both columns are the same plain numbers, as {@code count(*)} and a sum's count often
+   * are.
+   */
+  boolean equalsNumbers(CellColumn other, int rowCount) {
+    return (format | other.format) == 0
+        && text == null
+        && other.text == null
+        && base == other.base
+        && range == other.range
+        && Arrays.equals(numbers, 0, rowCount, other.numbers, 0, rowCount);
   }
 
   public static CellColumn of(Vector column) {
@@ -60,6 +78,16 @@ public final class CellColumn {
     int rowCount = codes.size();
     if (entries.size() > (long) MAX_ENTRIES_PER_ROW * rowCount) {
       return of(Vectors.selectByCodes(entries, codes));
+    }
+    if (entries.size() <= MAX_WHOLE_ENTRIES && entries.nulls() == null) {
+      long byteCount = (long) Character.BYTES * entries.size() + Vectors.countTextBytes(entries);
+      if (byteCount <= Math.min(rowCount / 2, Character.MAX_VALUE)) {
+        IntArrayList allCodes = IntArrayList.wrap(Vectors.createSequence(0, entries.size()));
+        return new CellColumn(
+            new LongVector(rowCount, codes.values(), null),
+            encodeDictionary(entries, allCodes, (int) byteCount),
+            PackedRows.DICTIONARY);
+      }
     }
     long[] values = codes.values();
     int[] newCodes = ScratchArrays.takeInts(entries.size());
