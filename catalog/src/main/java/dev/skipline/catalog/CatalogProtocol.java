@@ -186,7 +186,7 @@ public final class CatalogProtocol {
       new RpcMethod<>("catalog.restore", RestoreRequest.class, Long.class).asBulk();
 
   public static final RpcMethod<Long, Long> RECORD_IMPORTED_ID =
-      new RpcMethod<>("catalog.record_imported_id", Long.class, Long.class).asBulk();
+      new RpcMethod<>("catalog.recordImportedId", Long.class, Long.class).asBulk();
 
   public static final RpcMethod<Membership, Empty> SET_MEMBERS =
       new RpcMethod<>("catalog.setMembers", Membership.class, Empty.class);
