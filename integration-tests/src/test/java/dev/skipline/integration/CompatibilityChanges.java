@@ -10,7 +10,7 @@ import org.postgresql.PGConnection;
 
 /**
  * What archives hold since protocol version 5: schemas with views, comments, changed columns,
- * inserted rows, and the removals of TRUNCATE, DROP COLUMN and a range overwrite.
+ * inserted rows, workload groups, and the removals of TRUNCATE, DROP COLUMN and a range overwrite.
  */
 final class CompatibilityChanges {
   /** The schema whose changes are in the catalog's snapshot. */
@@ -69,17 +69,22 @@ final class CompatibilityChanges {
               new StringReader("3,2027-01-05 14:00,30,1234567890.25\n"));
     }
     cluster.waitUntilResult("SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0");
+    cluster.executeSql(
+        "CREATE WORKLOAD GROUP %s WITH (max_rows_read = 9000000000, max_rows_returned = 10)"
+            .formatted(schema));
     CompatibilityAccess.writeGrants(cluster, schema);
     CompatibilityLearning.writeLearnedProjections(cluster, schema);
   }
 
   static void assertSchemas(TestCluster cluster) throws Exception {
     CompatibilityLearning.assertLearnedProjections(cluster, SCHEMAS);
-    for (String owner :
-        cluster.queryRows("SELECT name FROM system.users WHERE name LIKE '%owner'")) {
-      CompatibilityAccess.assertGrants(cluster, owner.replace("_owner", ""));
-    }
     for (String schema : SCHEMAS) {
+      CompatibilityAccess.assertGrants(cluster, schema);
+      assertThat(
+              cluster.queryRows(
+                  "SELECT max_rows_read, max_rows_returned FROM system.workload_groups WHERE name = '%s'"
+                      .formatted(schema)))
+          .containsExactly("9000000000|10");
       try (Connection connection = connectToSchema(cluster, schema)) {
         assertThat(TestCluster.queryRows(connection, ORDERS_QUERY))
             .containsExactly(
@@ -90,13 +95,8 @@ final class CompatibilityChanges {
             .containsExactly("1|10");
         assertThat(TestCluster.queryRows(connection, "SELECT shop, count FROM shops ORDER BY 1"))
             .containsExactly("10|1", "30|1");
-        // An archive from before rollups stored NUMERIC states lacks the view.
-        for (String view :
-            TestCluster.queryRows(
-                connection, "SELECT 'minutes' WHERE to_regclass('minutes') IS NOT NULL")) {
-          assertThat(TestCluster.queryRows(connection, "TABLE " + view))
-              .containsExactly("0.50000000000000000000");
-        }
+        assertThat(TestCluster.queryRows(connection, "TABLE minutes"))
+            .containsExactly("0.50000000000000000000");
         assertThat(TestCluster.queryRows(connection, "TABLE staged")).isEmpty();
         assertThat(
                 TestCluster.queryRows(

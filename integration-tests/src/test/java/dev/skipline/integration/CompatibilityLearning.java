@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.Connection;
 import java.util.List;
 
-/** What archives hold since protocol version 5: a learned rollup and a learned index. */
+/**
+ * What archives hold since protocol version 5: learning settings, a learned rollup and learned
+ * indexes.
+ */
 final class CompatibilityLearning {
   private static final int ROW_COUNT = 60_000;
   private static final String GROUPING =
       "SELECT site, count(*) FROM %s.visits WHERE site < 2 GROUP BY 1 ORDER BY 1";
   private static final String LOOKUP = "SELECT site FROM %s.visits WHERE account = 29000";
+
+  /** Its index includes {@code seconds} and omits the rows whose {@code token} is NULL. */
+  private static final String TEXT_LOOKUP = "SELECT seconds FROM %s.visits WHERE token = 't29000'";
 
   private static final String COSTLY_GROUPING =
       "SELECT site, sum(length(md5(account::text))) FROM %s.large GROUP BY 1";
@@ -45,18 +51,27 @@ final class CompatibilityLearning {
   static void writeLearnedProjections(TestCluster cluster, String schema) throws Exception {
     String table = schema + ".visits";
     cluster.executeSql(
-        "CREATE TABLE %s (day date, site integer, account integer) WITH (time_column = 'day', cluster_by = 'site')"
+        "CREATE TABLE %s (day date, site integer, account integer, token text, seconds integer) WITH (time_column = 'day', cluster_by = 'site')"
             .formatted(table));
     cluster.copyCsv(
-        table, StorageFaults.generateCsv(ROW_COUNT, row -> "2027-01-05," + row % 20 + "," + row));
+        table,
+        StorageFaults.generateCsv(
+            ROW_COUNT,
+            row ->
+                "2027-01-05,%s,%s,%s,%s"
+                    .formatted(row % 20, row, row % 10 == 0 ? "t" + row : "", row % 7)));
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_budget_percent = 1000");
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1ms'");
     try (Connection connection = connectWithoutCache(cluster)) {
       StorageFaults.waitUntil(
-          "both queries use learned projections",
+          "all queries use learned projections",
           () -> {
             boolean isGroupingLearned = usesLearnedProjection(connection, GROUPING, schema);
-            return usesLearnedProjection(connection, LOOKUP, schema) && isGroupingLearned;
+            boolean isLookupLearned = usesLearnedProjection(connection, LOOKUP, schema);
+            return usesLearnedProjection(connection, TEXT_LOOKUP, schema)
+                && usesCoveringIndex(connection, schema)
+                && isGroupingLearned
+                && isLookupLearned;
           });
     }
     for (String sql :
@@ -71,6 +86,10 @@ final class CompatibilityLearning {
   }
 
   static void assertLearnedProjections(TestCluster cluster, List<String> schemas) throws Exception {
+    assertThat(
+            cluster.queryRows(
+                "SELECT is_learning, budget_percent, threshold_seconds FROM system.learning_settings"))
+        .containsExactly("t|1000|3600");
     try (Connection connection = connectWithoutCache(cluster)) {
       for (String schema : schemas) {
         assertThat(usesLearnedProjection(connection, GROUPING, schema)).isTrue();
@@ -79,6 +98,21 @@ final class CompatibilityLearning {
         assertThat(usesLearnedProjection(connection, LOOKUP, schema)).isTrue();
         assertThat(TestCluster.queryRows(connection, LOOKUP.formatted(schema)))
             .containsExactly("0");
+        assertThat(usesCoveringIndex(connection, schema)).isTrue();
+        assertThat(TestCluster.queryRows(connection, TEXT_LOOKUP.formatted(schema)))
+            .containsExactly("6");
+        assertThat(
+                TestCluster.queryRows(
+                    connection,
+                    "SELECT row_count FROM system.learned_projections WHERE table_name = '%s.visits' AND definition = '(token) INCLUDE (seconds)'"
+                        .formatted(schema)))
+            .containsExactly("6000");
+        assertThat(
+                TestCluster.queryRows(
+                    connection,
+                    "SELECT count(seconds) FROM %s.visits WHERE token = 't29000' OR token IS NULL"
+                        .formatted(schema)))
+            .containsExactly("54001");
       }
     }
   }
@@ -87,6 +121,11 @@ final class CompatibilityLearning {
     Connection connection = cluster.connect();
     TestCluster.executeSql(connection, "SET skipline.cache = off");
     return connection;
+  }
+
+  private static boolean usesCoveringIndex(Connection connection, String schema) throws Exception {
+    return TestCluster.queryRows(connection, "EXPLAIN " + TEXT_LOOKUP.formatted(schema)).stream()
+        .anyMatch(line -> line.contains("Index-only scan on learned_"));
   }
 
   private static boolean usesLearnedProjection(Connection connection, String query, String schema)
