@@ -181,8 +181,8 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N290 | fixed: expressions are timed on a sample, and a build that far exceeds its prediction is stopped. A model tester found it. | LearningTest | none | |
 | N300 | [fixed](bugs/N300-unsent-shuffle-responses.md) | ResponseWindowTest | not rerun | |
 | N301 | [open](access-control.md): the cost of a query shows through a view. A model tester found it, and five leaks through errors, which are fixed. | AccessControlTest (one expected failure) | none | |
-| K35 | open, detected; [journal](backups.md) | RepositoryRaceTest (expected failure) | none | |
-| K36 | open; [journal](backups.md) | BackupStateTest (expected failure) | none | |
+| K35 | [fixed](backups.md) | RepositoryRaceTest (seen failing) | none | a list of keys per `expire` |
+| K36 | [fixed](backups.md) | BackupStateTest, RestoreHistoryTest (seen failing), BackupTest | none | only an unused cluster accepts such a backup |
 | Ten faults of unreleased backups | [fixed](backups.md#faults-of-this-code) | RepositoryRaceTest, BackupProtocolTest, StoreLocationTest (seen failing; two faults have no test) | none | a few more listings per command |
 | N302 | [fixed](per-key-work.md): a distinct count merged by value was too low after a node died and the repeated scan spilled. A model found it by reading. | StageRecoveryTest (seen failing) | none | |
 | K1 | fixed, except for two [undetectable rollbacks](bugs/K1-no-witness.md) | MemberChangeSimulationTest, RemovedMemberTest (both seen failing; two expected failures), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
@@ -206,7 +206,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | K22 | fixed for a local reproduction; not repeated at scale | StageAdmissionTest (seen failing) | none | |
 | K23, K31, K34 | open | RefusedStatementTest (expected failures) | defect | |
 | K24 | fixed | ThreadPriorityTest | none | |
-| K30, K33 | open | none | | |
+| K30, K33 | open; null-safe joins of K30 are fixed | none | | |
 | K32 | fixed | SwitchLayoutTest (seen failing) | 5 pass | |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
