@@ -100,6 +100,9 @@ It is an ordinary restore without data loss, but of a working catalog, so it is 
 generation, which has lost no entry, so all its closed writes are known and their orphans are collected.
 The first version passed the simulation and relied on announcements, which the nodes of a working catalog do not send.
 
+Another model reviewed the fixes of K35 and K36, added a simulation of commits and crashes during the change of incarnation, and found no loss of an acknowledged backup or commit.
+It showed that a `create` that is expired and then dies after writing its catalog leaves a damaged backup listed as complete; a missing summary cannot identify that case, since an acknowledged backup can lose its summary too.
+
 ## Rates
 
 2,220 MB in 146 files (40 million rows of 40 columns), one storage node and one replica. The cluster, the command and MinIO shared

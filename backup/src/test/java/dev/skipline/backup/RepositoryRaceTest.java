@@ -117,6 +117,32 @@ class RepositoryRaceTest {
   }
 
   @Test
+  void catalogThatAnExpiredBackupFailsToDeleteDisplacesNoIntactOne() throws Exception {
+    Action pauseBackup =
+        () -> {
+          invalidateLocks();
+          expireBackups(openRepository());
+        };
+    Action failDeletion =
+        () -> {
+          throw new IOException("timeout");
+        };
+    var pausingStore = new InterleavedStore(store, "put .*catalog", pauseBackup);
+    var repository =
+        new BackupRepository(new InterleavedStore(pausingStore, "delete .*catalog", failDeletion));
+    try (PendingBackup backup = new PendingBackup(repository, createSummary(20))) {
+      backup.beginBackup(LISTENER);
+      assertThatThrownBy(() -> backup.publishCatalog(SNAPSHOT, List.of(storeFile(2))))
+          .hasMessageContaining("timeout");
+    }
+    assertThat(openRepository().selectBackup(null).name()).isEqualTo(getName(20));
+    assertThat(verifyBackup(20)).hasSize(1);
+    assertThatThrownBy(() -> expireBackups(openRepository()))
+        .hasMessageContaining("was expired while it ran");
+    assertThat(verifyBackup(10)).isEmpty();
+  }
+
+  @Test
   void expirationsExcludeEachOther() throws Exception {
     createBackup(20, 2);
     Action expireOlder =

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.marker;
 
+import static dev.skipline.catalog.marker.CatalogSimulation.ignoreRefusal;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,16 +14,20 @@ import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.rpc.NodeAddress;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores from abandoned, damaged and foreign histories, in a simulation without loads. */
@@ -152,6 +157,44 @@ class RestoreHistoryTest {
     assertThat(createTable("second")).isTrue();
     assertThat(getServedState().loadVersion()).isGreaterThan(lost.nextId());
     assertThat(getServedState().isWriteClosed(importedId + 1)).isFalse();
+  }
+
+  /** The commit and the crash happen between two of the leader's calls, or after the last one. */
+  @Tag(WITHOUT_TABLE)
+  @ParameterizedTest
+  @MethodSource("listInterleavings")
+  void recordingAnImportedIdKeepsAConcurrentCommit(int delayEventCount, int crashedMemberCount) {
+    SimulatedLeader leader = getLeader();
+    AtomicBoolean isAcknowledged = new AtomicBoolean();
+    scheduleDelayedEvent(
+        delayEventCount,
+        () -> {
+          ignoreRefusal(() -> {
+            AtomicBoolean isMarked = submitTable("concurrent");
+            simulation.network.deliverEvents(STEP_COUNT);
+            leader.acknowledgeRequests();
+            isAcknowledged.set(isMarked.get());
+          });
+          members.stream()
+              .sorted(Comparator.comparing(member -> member.leader == null))
+              .limit(crashedMemberCount)
+              .forEach(Member::stop);
+        });
+    ignoreRefusal(() -> leader.history.recordImportedId(GENERATION_SIZE, "import"));
+    runSteps();
+    members.forEach(Member::start);
+    runSteps();
+
+    assertThat(createTable("later")).isTrue();
+    if (isAcknowledged.get()) {
+      assertThat(getServedState().tables()).containsKey("concurrent");
+    }
+  }
+
+  static Stream<Arguments> listInterleavings() {
+    return IntStream.range(0, 10)
+        .boxed()
+        .flatMap(delay -> Stream.of(0, 1, 3).map(count -> Arguments.of(delay, count)));
   }
 
   @Test
@@ -371,6 +414,11 @@ class RestoreHistoryTest {
       nodes.forEach(node -> simulation.runStorageNode(simulation.catalog, node));
       simulation.network.deliverEvents(60);
     }
+  }
+
+  private void scheduleDelayedEvent(int delayEventCount, Runnable event) {
+    simulation.network.schedule(
+        delayEventCount == 0 ? event : () -> scheduleDelayedEvent(delayEventCount - 1, event));
   }
 
   private void startNodes(List<SimulatedStorageNode> startedNodes) {
