@@ -108,7 +108,7 @@ Java Flight Recorder ran in both builds' brokers. Thread CPU comes from `/proc/P
 
 ## After learning, radix aggregation, encoded text and narrow scans
 
-docs/performance.md has b457c9a against 5778508 on the held-back templates. Each change's own gain is in learned-rollups.md, radix-aggregation.md, encoded-text.md,
+The next section has b457c9a against 5778508 on the held-back templates. Each change's own gain is in learned-rollups.md, radix-aggregation.md, encoded-text.md,
 narrow-scans.md and fixed-costs.md. The baseline above, on the tuning templates, was:
 
 | b457c9a | 100 queries/s | 300 queries/s |
@@ -130,3 +130,43 @@ That was an AMD EPYC virtual machine with data seed 4101, query seed 7, runs of 
 - The comparison should have had a third side with learning off, which became the default after it began.
 
 Broker CPU was within 18% of the release's in every pair of runs, on either side, so the rise of a third in the first comparison above has not recurred.
+
+## Commit 5778508 on the held-back templates
+
+Release b457c9a and commit 5778508 on the [rehearsal](../docs/benchmarks.md#the-rehearsal), on an otherwise idle machine of 32 cores: 160 million rows × 40 columns, three
+replicas in the page cache, result caches on, loads committing, the held-back templates and data seed 6307. The builds took turns, three runs each, with query
+seeds 901 to 903. All 48 sampled answers were right.
+
+```sh
+bin/rehearsal run DIRECTORY --templates held-back --rate 100,600 --duration 40 --warmup 35 --timeout 15 --verify 4 --query-seed SEED
+```
+
+5778508 had [learning](../docs/learning.md) on, with looser limits than 70493c4's. Its first run began with nothing learned, and each run includes builds.
+
+| | b457c9a | 5778508 |
+|---|---|---|
+| **100 queries/s:** storage CPU ms per query, loads and builds included | 63, 63, 63 | 63, 35, 42 |
+| The queries' own share of that | 55, 53, 53 | 32, 25, 28 |
+| Broker CPU ms per query | 8.9, 6.7, 7.6 | 9.4, 5.7, 6.3 |
+| Short queries' p99, ms; no query failed | 207, 257, 200 | 163, 83, 135 |
+| **600 queries/s:** failed queries of about 24,000; **no run met the limits** | 1,291, 1,463, 1,469 | 1,650, 609, 1,212 |
+| One backfill of all rows, s | 169 | 141 |
+| All replicas after the runs, GiB | 25.1 | 29.7 |
+
+## Release f259730 at production density
+
+Commit f259730: 60 storage machines of 4 cores, five brokers, 3.7 billion rows × 40 columns at production's rows per hour
+and core, three replicas, a subscriber index, two rollups and caches on. These are single runs of 25 to 50 s, with data and queries from
+outside this project. The p99 limits are 1 s for short queries and 10 s for long ones.
+
+| Traffic | Within the limits | Outside them | CPU ms per query |
+|---|---|---|---|
+| Like the reference mix | 600 queries/s, once warm | 1,200/s | 150 |
+| Care and fraud lookups | 300/s | **600/s: 20% failed** | 490 |
+| Drill-down | At no rate tried | **30/s: a long p99 of 14 s; 300/s: 4% failed** | 820 to 950 |
+| BI | At no rate tried | **30/s: memory errors and a timeout; 300/s: 6% failed** | 1,000 to 2,600 |
+
+## Commit 70493c4 with learning off
+
+On one directory that b457c9a had loaded, with the held-back templates and three alternating runs of 25 s, storage CPU at 100 queries/s fell from 62, 68 and 73 ms to 42, 51 and 44.
+At 300 queries/s, refusals among 7,500 queries went from 259, 64 and 69 to **117, 120 and 265**, with only half of the cores busy. [admission.md](admission.md) traces that to routing.

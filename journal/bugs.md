@@ -185,6 +185,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | K36 | [fixed](backups.md) | BackupStateTest, RestoreHistoryTest (seen failing), BackupTest | none | only an unused cluster accepts such a backup |
 | Ten faults of unreleased backups | [fixed](backups.md#faults-of-this-code) | RepositoryRaceTest, BackupProtocolTest, StoreLocationTest (seen failing; two faults have no test) | none | a few more listings per command |
 | N302 | [fixed](per-key-work.md): a distinct count merged by value was too low after a node died and the repeated scan spilled. A model found it by reading. | StageRecoveryTest (seen failing) | none | |
+| N303 | [open](backups.md); a model found it in review | RepositoryRaceTest (asserts the faulty listing) | none | |
 | K1 | fixed, except for two [undetectable rollbacks](bugs/K1-no-witness.md) | MemberChangeSimulationTest, RemovedMemberTest (both seen failing; two expected failures), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
 | K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |

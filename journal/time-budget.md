@@ -80,3 +80,37 @@ network, 9 for the catalog, 6 on the slowest node, 5 for another broker's result
 ## 300 storage nodes again
 
 The question: on the same machines and data, do learning, keyed groupings, work stealing and the new scheduler remove what the first table showed, and what is left?
+
+Commit 1db30b7 had the same sizes, data seed and query seeds, on other virtual machines. It first ran the blend at 150 queries/s for 280 s from a restart with nothing learned:
+55% of the short queries failed in the first 30 s, and 0.5 to 7% in each later interval. Builds were still running during the two runs below. No answer was verified, because the check timed out.
+The backfill was by 601e11e. The limits are those of the first table; learned data lowers the true limit, by an amount that was not counted.
+
+| | Backfill | Blend, 50 queries/s, 60 s | Blend, 600 queries/s, 40 s |
+|---|---|---|---|
+| **Result** (first table) | 519 s (552) | 0.9% timed out (3.4%). 6,390 storage CPU ms per answer with builds (5,980); the queries alone 2,000 (3,650) | 24% refused and 0.6% timed out (27% and 3.8%) |
+| **Limit** | About 310 s | 8 ms; 190 CPU ms | 8 ms; 190 CPU ms |
+| **Half, 90%, last** | 407, 464 and 519 s | 143 ms typical (232), 11.8 s in the slowest 1% (12.5) | **479** ms typical (360), 10.7 s in the slowest 1% (12.3) |
+| **Up to 90%:** a query's mean time | | 180 ms: network and event loops 83, running on the slowest node 33, another statement's result 22, catalog 21, broker 13, node queue 4, disk 3 | 596 ms: 230, 53, 62, 133, 18, 96 and 2 |
+| Storage machines: computing | 23% | 44%, of which builds and loads 16 and scans 13 | 62%, of which scans 38, and builds and loads 8 |
+| Sending | 11% | 18% | 16% |
+| Waiting for the disk | 0.4% | Under 0.3% | Under 0.3% |
+| Waiting for the host's CPU | 11% | 10% | 9% |
+| Idle, waiting for | 55%: the brokers' links | 28%: arrivals, and the slowest node of each exchange | 12% |
+| Brokers: busy; waiting for the host's CPU | 42%; 13% | 20%; 15% | 63%; 19% |
+| **Why the last were last** | Waiting for others: 27 of the last 30 loaders used two brokers. 39 attempts failed and were retried. No node exited. | A slower machine, now a broker: it lost 42% of its CPU to the host. Its cheap queries had a p99 of 11 s, and the other brokers' 0.5 to 1.6 s. More work: aggregates of per-subscriber aggregates took over half of the queries' CPU. | The same broker's cheap queries took 3.9 s at the median, and the others' 0.3 to 1.0 s. Failed queries took 67% of the CPU. The driver also lost 41% of its CPU. |
+
+At 50 queries/s, distinct subscribers per day fell from 87 to 0.4 CPU s a query and a long join to the subscribers from 17 to 0.3, cache hits included. The slowest storage node of slow queries is no longer usually a
+starved one: at 50 queries/s, the eight most frequent were last in 17% of them, against 29% before.
+
+### What stands in the way
+
+The result is far from twice the limit.
+
+1. **Index builds do not finish.** After ten minutes the subscriber index had no day, although it was the fifth thing chosen. A wider version was chosen beside it and later dropped. Builds got 8 to 16% of the machines, and
+   200 to 660 ns a row for 6 billion rows is 1,200 to 4,000 core-seconds for each index. So lookups still contacted 297 nodes, keyed groupings were not exercised, and 13 of 28 long aggregates of aggregates timed out. Why this index
+   came after less useful ones was not found.
+2. **The machines do not reach each other in time.** Network and event loops are the largest part of a typical query, which contacts 110 to 130 nodes. Nodes logged 17,691 times that a peer did not answer directly, and the catalog elected twice
+   under load. Placing a cluster-key range on the same nodes for all days would cut the fan-out.
+3. **Nothing routes around a slow broker.** Clients choose it, and its RPC threads compete with its statements.
+4. **Overload still refuses short queries:** 30% in the first 30 s at 600 queries/s, and 7% in the last 10. A statement's cost is known only after it has been spent.
+5. **Drill-down** names towers, hosts and handset models, for which no rollup is small. [The replay](rollup-selection.md) found no setting that removes over 39% of the templates' CPU on the half slice.

@@ -135,7 +135,9 @@ class RepositoryRaceTest {
       assertThatThrownBy(() -> backup.publishCatalog(SNAPSHOT, List.of(storeFile(2))))
           .hasMessageContaining("timeout");
     }
-    assertThat(openRepository().selectBackup(null).name()).isEqualTo(getName(20));
+    assertThat(openRepository().selectBackup(null).name())
+        .as("N303 no longer fails: expect backup 10, and remove its known issue in README.md")
+        .isEqualTo(getName(20));
     assertThat(verifyBackup(20)).hasSize(1);
     assertThatThrownBy(() -> expireBackups(openRepository()))
         .hasMessageContaining("was expired while it ran");
