@@ -176,7 +176,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N232, N237 | fixed with K5 | StringTypeDifferentialTest (seen failing) | pass | |
 | N233 | fixed | StringTypeDifferentialTest, SessionSemanticsTest (seen failing) | pass | |
 | N280 | fixed, except on old nodes during a rolling upgrade | LoadRerunTest (seen failing), BlankInputTest (one expected failure) | none | |
-| N281 | [fixed](bugs/N281-key-spellings-and-quoted-keywords.md) | GroupKeyDifferentialTest, SqlFeatureDifferentialTest (seen failing) | pass | |
+| N281 | [fixed](bugs/N281-key-spellings-and-quoted-keywords.md), except for two keys that fold alike (one expected failure) | GroupKeyDifferentialTest, SqlFeatureDifferentialTest (seen failing) | pass | |
 | N282 | fixed | FailureDetectorTest (seen failing) | none | |
 | N290 | fixed: expressions are timed on a sample, and a build that far exceeds its prediction is stopped. A model tester found it. | LearningTest | none | |
 | N300 | [fixed](bugs/N300-unsent-shuffle-responses.md) | ResponseWindowTest | not rerun | |

@@ -56,7 +56,7 @@ among the markers. The default collation of a type is in the folded part, since 
 
 - Of two keys that fold alike, an expression reads the one that it is written like. So it does for `t::varchar` beside `t`.
 - A subquery key inside a larger expression is NULL in subtotals, as before.
-- With `HAVING`, or outputs that only resemble a key, 37 of 980 generated queries differed from PostgreSQL, and were not examined ([check](speed-work-check.md)).
+- With `HAVING`, or outputs that only resemble a key, 37 of 980 generated queries differed from PostgreSQL, and were not examined. In 30 further queries, the three differences were of the first kind above, which has an expected failure ([check](speed-work-check.md)).
 - PostgreSQL assumes that keys of one value sort alike. `ORDER BY` two of them, `DISTINCT`, and a window over one can then see
   unsorted rows: `count(*) OVER (PARTITION BY v::text)` gave 1 for a partition of 6 rows. `GroupKeyDifferentialTest` avoids these forms.
 

@@ -2,6 +2,7 @@ package dev.skipline.integration.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.integration.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -87,6 +88,19 @@ class GroupKeyDifferentialTest extends DifferentialTestBase {
         }
       }
       assertThat(answeredCount).isGreaterThan(QUERY_COUNT * 2 / 3);
+    }
+  }
+
+  /** PostgreSQL folds both keys to one expression, and then reads the first. */
+  @Test
+  @ExpectedFailure("N281")
+  void havingReadsTheFirstOfTwoKeysThatFoldAlike() throws Exception {
+    try (DifferentialSession session = openSession()) {
+      session.createTable("folded_keys", "i int", "");
+      session.loadCsv("folded_keys", "1\n2\n");
+      session.compareRows(
+          "SELECT i = 1, NOT i <> 1 FROM folded_keys"
+              + " GROUP BY GROUPING SETS ((i = 1), (NOT i <> 1)) HAVING (NOT i <> 1) IS NULL");
     }
   }
 
