@@ -139,7 +139,7 @@ second and third. The new build has all changes but the last item above, and als
 | Blend, 600/s, in the first 30 s of learning | Cores of builds and loads | | 1.7, 1.9, 1.8 |
 | | Short p99 in the worst 10 s, ms | | 400, 527, 507 |
 
-The old build's figures at 150/s come from an earlier session on the same kind of machine. In it, the new admission alone, with the old routing, was worse
+The old build's figures at 150/s come from an earlier comparison on the same kind of machine. In it, the new admission alone, with the old routing, was worse
 than the classes under the month scans: it refused 88 to 124 short queries.
 
 ### What stands in the way
