@@ -3,9 +3,12 @@ package dev.skipline.rpc;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryHolder;
+import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.TaskContext;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,13 @@ final class NodeQuery implements MemoryHolder {
 
   boolean hasTask(NodeTask task) {
     return tasks.contains(task);
+  }
+
+  Optional<ResourceAccount> findRunningAccount() {
+    return tasks.stream()
+        .filter(NodeTask::isRunning)
+        .map(NodeTask::getAccount)
+        .max(Comparator.comparingLong(ResourceAccount::estimateRemainingNanos));
   }
 
   long getReservedBytes() {

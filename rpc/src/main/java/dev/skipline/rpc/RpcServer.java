@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.ResourceAccount;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -13,6 +14,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -161,6 +163,11 @@ public final class RpcServer implements AutoCloseable {
   /** Returns the memory that requests, their work and their results hold on this node. */
   public long getTaskMemoryBytes() {
     return admission.getReservedBytes();
+  }
+
+  /** Returns, for each query with running tasks, the account of the one with most work left. */
+  public List<ResourceAccount> listRunningAccounts() {
+    return admission.listRunningAccounts();
   }
 
   private void addRegistration(Registration<?, ?> registration) {

@@ -3,6 +3,7 @@ package dev.skipline.rpc;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.WaitTimer;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,6 +55,10 @@ final class TaskAdmission {
 
   long getReservedBytes() {
     return pool.getReservedBytes() + reserve.getReservedBytes();
+  }
+
+  List<ResourceAccount> listRunningAccounts() {
+    return queries.values().stream().flatMap(query -> query.findRunningAccount().stream()).toList();
   }
 
   NodeTask createTask(TaskContext context) {

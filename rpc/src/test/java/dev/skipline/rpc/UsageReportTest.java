@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Timeout;
 class UsageReportTest {
   private static final RpcMethod<Empty, Empty> TASK =
       new RpcMethod<>("task", Empty.class, Empty.class);
-  private static final TaskUsage TWO_CHUNKS = new TaskUsage(0, 2, 200, 2000, 0, 0, 0, 0, 0, 0);
+  private static final TaskUsage TWO_CHUNKS =
+      new TaskUsage(0, 2, 200, 2000, 0, 0, 0, 0, 0, 0, 0, 0);
 
   private final ClusterSecret secret = new ClusterSecret("0123456789abcdef0123456789abcdef");
   private final RpcServer server = new RpcServer(secret);

@@ -1,25 +1,33 @@
 package dev.skipline.broker.admission;
 
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
-import dev.skipline.broker.admission.OverloadDetector.Statement;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.task.Backlog;
 import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.task.Overload;
+import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.TaskUsage;
 import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
-import java.util.function.ToDoubleFunction;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One broker's admission of work. No statement waits here for cores or disks, which the storage
- * nodes schedule. While one of these is saturated, the statements that would wait for it in vain
- * are refused. Thread-safe.
+ * nodes schedule. It refuses the statements that exceed the cutoffs in most nodes' reports of
+ * {@link Overload}. Thread-safe.
  */
 public final class Admission {
-  /** Below this share of busy cores or disks, a wait is due to single nodes and refuses nothing. */
-  private static final double SATURATED_SHARE = 0.92;
+  /** A statement that has had one part in so many of its size is never refused. */
+  private static final int COMMITTED_DIVISOR = 4;
+
+  /** A statement that was admitted without an overload is refused only after this wait. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Without a refusal for this time, the backlog is the rest of a burst, which may wait. */
+  private static final long REFUSAL_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** What the storage nodes report. */
   public interface LoadSource {
@@ -33,76 +41,13 @@ public final class Admission {
   private final LoadSource source;
   private final BrokerOverload brokerOverload;
   private final MemoryAdmission memory = new MemoryAdmission();
-  private final Resource cpu = new Resource("CPU", ClusterLoad::busyCpuShare);
-  private final Resource disk = new Resource("disk", ClusterLoad::busyDiskShare);
 
-  /** Counts the open permits. */
-  private final Multiset<WorkloadGroup> runningGroups = ConcurrentHashMultiset.create();
-
-  /** The overload of the cores or of the disks. */
-  private final class Resource {
-    private final String name;
-    private final ToDoubleFunction<ClusterLoad> busyShare;
-    private final OverloadDetector detector = new OverloadDetector();
-
-    Resource(String name, ToDoubleFunction<ClusterLoad> busyShare) {
-      this.name = name;
-      this.busyShare = busyShare;
-    }
-
-    private boolean isSaturated() {
-      source.refreshLoad();
-      return busyShare.applyAsDouble(source.getLoad()) >= SATURATED_SHARE;
-    }
-
-    /** A statement that has done most of its known work may finish. */
-    void checkArrival(QueryContext context, Statement statement) {
-      double cutoffNanos;
-      synchronized (this) {
-        cutoffNanos = detector.getCutoffNanos(statement.group(), statement.arrivalNanos());
-      }
-      boolean isTooLarge =
-          statement.getRankNanos() >= cutoffNanos
-              && statement.sizeNanos() > 2 * statement.usedNanos();
-      if ((isTooLarge || missesDeadline(context, statement))
-          && !context.hasReturnedRows()
-          && isSaturated()) {
-        throw createOverloadError(statement);
-      }
-    }
-
-    void recordWait(QueryContext context, Statement statement, long waitNanos) {
-      if (!isSaturated()) {
-        return;
-      }
-      boolean isSole = runningGroups.count(statement.group()) <= 1;
-      boolean isRefused;
-      synchronized (this) {
-        isRefused = detector.recordWait(statement, isSole, waitNanos, System.nanoTime());
-      }
-      if ((isRefused || missesDeadline(context, statement)) && !context.hasReturnedRows()) {
-        context.cancel(createOverloadError(statement));
-      }
-    }
-
-    private SqlException createOverloadError(Statement statement) {
-      return SqlException.of(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "the cluster is overloaded, and has no %s time for a statement that needs its storage nodes for %.1f ms or more; retry later",
-          name,
-          statement.sizeNanos() / 1e6);
-    }
-  }
+  /** When a statement was last refused that had arrived during an overload. */
+  private volatile long refusalNanos = System.nanoTime() - REFUSAL_EXPIRY_NANOS;
 
   public Admission(LoadSource source, CpuScheduler scheduler) {
     this.source = source;
     brokerOverload = new BrokerOverload(scheduler);
-  }
-
-  /** Returns whether it would time out even if it had the nodes to itself, with a margin. */
-  private static boolean missesDeadline(QueryContext context, Statement statement) {
-    return (statement.sizeNanos() - statement.usedNanos()) / 1e6
-        > 2.0 * context.getRemainingMillis() + OverloadDetector.MIN_WAIT_LIMIT_NANOS / 1e6;
   }
 
   /** Refuses a statement before its first scan is planned, if this broker's CPU is overloaded. */
@@ -127,53 +72,97 @@ public final class Admission {
    * statement may also be canceled with that error later, until it has returned rows.
    */
   public Permit acquirePermit(QueryContext context, WorkCost cost) {
-    WorkloadGroup group = context.getAccount().getGroup();
-    long expectedNanos = context.getUsedNanos() + cost.cpuNanos();
-    long nowNanos = System.nanoTime();
-    cpu.checkArrival(context, describeCpu(context, expectedNanos, nowNanos));
-    disk.checkArrival(context, new Statement(group, cost.diskNanos(), 0, nowNanos));
-    Permit memoryPermit = memory.acquirePermit(context, cost, source.getLoad());
-    long arrivalNanos = System.nanoTime();
-    context.setExpectedNanos(expectedNanos);
-    context.setUsageListener(
-        usage -> recordUsage(context, expectedNanos, cost.diskNanos(), arrivalNanos, usage));
-    runningGroups.add(group);
+    ClusterLoad cluster = source.getLoad();
+    var work =
+        new Work(
+            context,
+            context.getUsedNanos() + cost.cpuNanos(),
+            cost.diskNanos(),
+            cluster.isOverloaded());
+    if (work.arrivedDuringOverload) {
+      source.refreshLoad();
+      SqlException refusal = work.findRefusal(TaskUsage.NONE, cluster);
+      if (refusal != null) {
+        refusalNanos = System.nanoTime();
+        throw refusal;
+      }
+    }
+    Permit memoryPermit = memory.acquirePermit(context, cost, cluster);
+    context.addExpectedNanos(work.expectedCpuNanos);
+    context.setUsageListener(usage -> recordUsage(work, usage));
     return Permit.of(() -> {
-      runningGroups.remove(group);
-      context.setExpectedNanos(0);
+      context.removeExpectedNanos(work.expectedCpuNanos);
       memoryPermit.close();
     });
   }
 
-  private Statement describeCpu(QueryContext context, long expectedNanos, long arrivalNanos) {
-    ClusterLoad cluster = source.getLoad();
-    int coresPerNode = Math.ceilDiv(cluster.coreCount(), cluster.nodeCount());
-    long usedNanos = context.getUsedNanos();
-    return new Statement(
-        context.getAccount().getGroup(),
-        Math.max(expectedNanos, usedNanos) / coresPerNode,
-        usedNanos / coresPerNode,
-        arrivalNanos,
-        context.isNarrow());
+  /** Refuses work whose size was unknown at its arrival, or that an overload has overtaken. */
+  private void recordUsage(Work work, TaskUsage usage) {
+    long waitNanos = usage.cpuWaitNanos() + usage.admissionWaitNanos() + usage.diskWaitNanos();
+    if (waitNanos >= Backlog.MIN_WAIT_NANOS) {
+      source.refreshLoad();
+    }
+    long nowNanos = System.nanoTime();
+    boolean isOvertaken =
+        waitNanos > MAX_WAIT_NANOS && nowNanos - refusalNanos < REFUSAL_EXPIRY_NANOS;
+    SqlException refusal =
+        work.arrivedDuringOverload || isOvertaken
+            ? work.findRefusal(usage, source.getLoad())
+            : null;
+    if (refusal != null) {
+      if (work.arrivedDuringOverload) {
+        refusalNanos = nowNanos;
+      }
+      work.context.cancel(refusal);
+    }
   }
 
-  private void recordUsage(
+  /** A statement's latest scan or stages. The times are per node. */
+  private record Work(
       QueryContext context,
-      long expectedNanos,
-      long diskNanos,
-      long arrivalNanos,
-      TaskUsage usage) {
-    if (usage.cpuWaitNanos() > OverloadDetector.MIN_WAIT_LIMIT_NANOS) {
-      long sizeNanos = Math.max(expectedNanos, usage.cpuNanos());
-      cpu.recordWait(context, describeCpu(context, sizeNanos, arrivalNanos), usage.cpuWaitNanos());
+      long expectedCpuNanos,
+      long expectedDiskNanos,
+      boolean arrivedDuringOverload) {
+    /** {@code usage} is that of one request. */
+    @Nullable SqlException findRefusal(TaskUsage usage, ClusterLoad cluster) {
+      if (!cluster.isOverloaded() || context.hasReturnedRows()) {
+        return null;
+      }
+      long usedNanos = context.getUsedNanos();
+      long cpuNanos = Math.max(expectedCpuNanos, context.getProjectedNanos());
+      long sizeNanos = context.isNarrow() ? cpuNanos / TaskContext.NARROW_SIZE_DIVISOR : cpuNanos;
+      long wallNanos = cpuNanos / Math.ceilDiv(cluster.coreCount(), cluster.nodeCount());
+      if (cpuNanos > COMMITTED_DIVISOR * usedNanos
+          && (missesDeadline(wallNanos)
+              || exceedsCutoffs(sizeNanos, cluster.cpuOverloads(), cluster))) {
+        return createOverloadError("CPU", wallNanos);
+      }
+      long diskNanos = Math.max(expectedDiskNanos, usage.diskNanos() + usage.remainingDiskNanos());
+      if (diskNanos > COMMITTED_DIVISOR * usage.diskNanos()
+          && (missesDeadline(diskNanos)
+              || exceedsCutoffs(diskNanos, cluster.diskOverloads(), cluster))) {
+        return createOverloadError("disk", diskNanos);
+      }
+      return null;
     }
-    if (usage.diskWaitNanos() > OverloadDetector.MIN_WAIT_LIMIT_NANOS) {
-      long sizeNanos = Math.max(diskNanos, usage.diskNanos());
+
+    /** Returns whether it would time out even if it had the nodes to itself, with a margin. */
+    private boolean missesDeadline(long wallNanos) {
+      return (wallNanos - Backlog.MIN_WAIT_NANOS) / 2e6 > context.getRemainingMillis();
+    }
+
+    private boolean exceedsCutoffs(long sizeNanos, List<Overload> overloads, ClusterLoad cluster) {
       WorkloadGroup group = context.getAccount().getGroup();
-      disk.recordWait(
-          context,
-          new Statement(group, sizeNanos, usage.diskNanos(), arrivalNanos),
-          usage.diskWaitNanos());
+      return cluster.isMajority(
+          overloads.stream().filter(overload -> overload.exceedsCutoff(group, sizeNanos)).count());
+    }
+
+    private static SqlException createOverloadError(String resourceName, long wallNanos) {
+      return SqlException.of(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the cluster is overloaded, and has no %s time for a statement that needs its storage nodes for %.1f ms or more; retry later",
+          resourceName,
+          wallNanos / 1e6);
     }
   }
 }

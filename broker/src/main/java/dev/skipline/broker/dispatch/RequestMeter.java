@@ -20,6 +20,8 @@ final class RequestMeter {
   private long progressNanos = System.nanoTime();
   private TaskUsage countedReads = TaskUsage.NONE;
   private boolean areReadsWithdrawn;
+  private long remainingCpuNanos;
+  private boolean hasEnded;
 
   RequestMeter(QueryStatistics statistics, StageProfile stage) {
     this.statistics = statistics;
@@ -28,9 +30,22 @@ final class RequestMeter {
 
   synchronized void recordUsage(TaskUsage usage) {
     recordCpuNanos(usage.cpuNanos());
+    replaceRemainingNanos(hasEnded ? 0 : usage.remainingCpuNanos());
     if (!areReadsWithdrawn) {
       replaceReads(usage);
     }
+  }
+
+  /** A usage report may still follow if the request was canceled. */
+  synchronized void endRequest(long totalCpuNanos) {
+    hasEnded = true;
+    recordCpuNanos(totalCpuNanos);
+    replaceRemainingNanos(0);
+  }
+
+  private void replaceRemainingNanos(long nanos) {
+    statistics.addRemainingCpuNanos(nanos - remainingCpuNanos);
+    remainingCpuNanos = nanos;
   }
 
   /** Takes the request's total. A value below an earlier one is outdated, and is ignored. */

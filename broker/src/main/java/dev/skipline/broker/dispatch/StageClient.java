@@ -65,7 +65,7 @@ final class StageClient {
         reply.whenComplete((result, _) -> {
           ReadProtocol.Usage usage = result == null ? ReadProtocol.Usage.NONE : result.usage();
           // A node of protocol version 4 reports its CPU time only in the reply.
-          meter.recordCpuNanos(usage.cpuNanos());
+          meter.endRequest(usage.cpuNanos());
           timer.endRequest(result == null ? Long.MAX_VALUE : usage.elapsedNanos());
           stage.addRequest(
               new StageProfile.Request(

@@ -2,8 +2,12 @@ package dev.skipline.broker.routing;
 
 import dev.skipline.broker.admission.Admission;
 import dev.skipline.broker.admission.ClusterLoad;
+import dev.skipline.core.task.Overload;
 import dev.skipline.worker.read.ReadProtocol.NodeLoad;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -12,10 +16,10 @@ final class LoadMonitor implements Admission.LoadSource {
   private static final long SUMMARY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_REPORT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private static final double SUSTAINED_LOAD_NANOS = 1.5e9;
+  /** The overload in an older report may have ended. */
+  private static final long MAX_OVERLOAD_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** The means are moving averages of the busy shares. */
-  private record Summary(ClusterLoad load, double meanCpuShare, double meanDiskShare, long nanos) {}
+  private record Summary(ClusterLoad load, long nanos) {}
 
   private final Supplier<Collection<RoutedNode>> nodes;
   private volatile Summary summary;
@@ -23,7 +27,8 @@ final class LoadMonitor implements Admission.LoadSource {
 
   LoadMonitor(Supplier<Collection<RoutedNode>> nodes) {
     this.nodes = nodes;
-    summary = new Summary(sumReports(), 0, 0, System.nanoTime() - SUMMARY_INTERVAL_NANOS);
+    summary =
+        new Summary(sumReports(System.nanoTime()), System.nanoTime() - SUMMARY_INTERVAL_NANOS);
   }
 
   @Override
@@ -31,53 +36,36 @@ final class LoadMonitor implements Admission.LoadSource {
     long nowNanos = System.nanoTime();
     Summary latest = summary;
     if (nowNanos - latest.nanos >= SUMMARY_INTERVAL_NANOS) {
-      latest = createSummary(latest, nowNanos);
+      latest = new Summary(sumReports(nowNanos), nowNanos);
       summary = latest;
     }
     return latest.load;
   }
 
-  /** A pause saturates the nodes for a moment, so a share counts only up to its average. */
-  private Summary createSummary(Summary previous, long nowNanos) {
-    ClusterLoad current = sumReports();
-    double elapsedNanos = (double) Math.min(nowNanos - previous.nanos, 2 * MAX_REPORT_AGE_NANOS);
-    double weight = 1 - Math.exp(-elapsedNanos / SUSTAINED_LOAD_NANOS);
-    double meanCpuShare =
-        previous.meanCpuShare + weight * (current.busyCpuShare() - previous.meanCpuShare);
-    double meanDiskShare =
-        previous.meanDiskShare + weight * (current.busyDiskShare() - previous.meanDiskShare);
-    ClusterLoad sustained =
-        new ClusterLoad(
-            current.nodeCount(),
-            current.coreCount(),
-            current.memoryBytes(),
-            Math.min(current.busyCpuShare(), meanCpuShare),
-            Math.min(current.busyDiskShare(), meanDiskShare));
-    return new Summary(sustained, meanCpuShare, meanDiskShare, nowNanos);
-  }
-
-  private ClusterLoad sumReports() {
+  private ClusterLoad sumReports(long nowNanos) {
     int nodeCount = 0;
     int coreCount = 0;
     long memoryBytes = 0;
-    double busyCoreCount = 0;
-    double busyDiskCount = 0;
+    List<Overload> cpuOverloads = new ArrayList<>();
+    List<Overload> diskOverloads = new ArrayList<>();
     for (RoutedNode node : nodes.get()) {
       if (node.isReachable()) {
         NodeLoad load = node.getLoad();
         nodeCount++;
         coreCount += load.coreCount();
         memoryBytes += load.memoryBytes();
-        busyCoreCount += load.coreCount() * Math.min(1, load.cpuLoad());
-        busyDiskCount += Math.min(1, load.diskLoad());
+        if (node.getLoadAgeNanos(nowNanos) < MAX_OVERLOAD_AGE_NANOS) {
+          Optional.ofNullable(load.cpuOverload()).ifPresent(cpuOverloads::add);
+          Optional.ofNullable(load.diskOverload()).ifPresent(diskOverloads::add);
+        }
       }
     }
     return new ClusterLoad(
         Math.max(1, nodeCount),
         Math.max(1, coreCount),
         Math.max(NodeLoad.UNKNOWN.memoryBytes() / 16, memoryBytes),
-        busyCoreCount / Math.max(1, coreCount),
-        busyDiskCount / Math.max(1, nodeCount));
+        cpuOverloads,
+        diskOverloads);
   }
 
   /**

@@ -37,8 +37,6 @@ import dev.skipline.storage.part.StoredFile;
 import dev.skipline.worker.read.ExchangeProtocol;
 import dev.skipline.worker.read.ReadProtocol;
 import dev.skipline.worker.read.StealProtocol;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,9 +64,6 @@ public final class DistributedScan
 
   /** The CPU time to send, decode and merge or hash a byte of a partial result or a fragment. */
   private static final long NANOS_PER_REQUEST_BYTE = 10;
-
-  /** A canceled scan is expected to have needed so many times the CPU time that it had. */
-  private static final int UNFINISHED_COST_FACTOR = 2;
 
   private final RemoteResults remoteResults;
   private final long tableId;
@@ -164,21 +159,11 @@ public final class DistributedScan
       if (output instanceof ScanOutput.Groups && rowCount >= Router.MIN_WIDE_SCAN_ROWS) {
         resultShape = ResultSizeModel.describeScan(tasks, output, null);
       }
-      context.recordScannedDays(countDays(tasks));
+      context.recordScannedDays(ScanTask.countDays(tasks));
       permit = router.getAdmission().acquirePermit(context, estimateWorkCost(certainRows));
       startCpuNanos = context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS);
       context.getStatistics().addCount(Counter.SCANS, 1);
     }
-  }
-
-  private static int countDays(List<ScanTask> tasks) {
-    IntSet days = new IntOpenHashSet();
-    for (ScanTask task : tasks) {
-      if (task.part().day() != Part.NO_DAY && !Part.isStrayDay(task.part().day())) {
-        days.add(task.part().day());
-      }
-    }
-    return days.size();
   }
 
   private PartialPlacement createPlacement(
@@ -238,9 +223,13 @@ public final class DistributedScan
   /** A shape that is always canceled or refused would otherwise stay unknown, and thus small. */
   private void recordUnfinishedCost() {
     if (context.getCancellation().isCanceled() && !isRowStream()) {
-      long usedNanos = context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS) - startCpuNanos;
-      if (usedNanos > router.getCostModel().estimateLeastCost(shape, 0).cpuNanos()) {
-        recordCost(estimate.readFraction(), UNFINISHED_COST_FACTOR * usedNanos);
+      QueryStatistics statistics = context.getStatistics();
+      long projectedNanos =
+          statistics.getCount(Counter.STORAGE_CPU_NANOS)
+              - startCpuNanos
+              + statistics.getRemainingCpuNanos();
+      if (projectedNanos > router.getCostModel().estimateLeastCost(shape, 0).cpuNanos()) {
+        recordCost(estimate.readFraction(), projectedNanos);
       }
     }
   }

@@ -2,8 +2,12 @@ package dev.skipline.broker.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.admission.Permit;
+import dev.skipline.broker.admission.WorkCost;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.KeyedGrouper;
+import dev.skipline.broker.routing.Router;
+import dev.skipline.broker.routing.ScanCostModel;
 import dev.skipline.broker.scan.DistributedScan;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -18,6 +22,8 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.planner.access.KeyedPlan;
 import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.fragment.PlanProperties;
 import dev.skipline.storage.part.BucketLayout;
 import dev.skipline.storage.part.StoredFile;
@@ -79,12 +85,35 @@ final class KeyedStage extends ConsumerStage {
     KeyedStage stage = new KeyedStage(context, tasks, query, fragment);
     try {
       stage.planTasks().tasks().forEach(stage::checkAllowedNodes);
-      context.permit().runStages(stage::completeOutputs);
+      context.permit().runStages(stage::runAdmitted);
       return stage;
     } catch (RuntimeException | Error failure) {
       stage.close();
       throw failure;
     }
+  }
+
+  /** Its tasks scan the index, so it is admitted like a scan, by the cost of its shape. */
+  private void runAdmitted() {
+    Router router = context.router();
+    QueryStatistics statistics = context.query().getStatistics();
+    ScanCostModel.Scan shape = ScanCostModel.describeScan(tasks.indexTasks(), query.groups());
+    ScanCostModel.Cost least = router.getCostModel().estimateLeastCost(shape, 0);
+    var cost =
+        new WorkCost(
+            least.cpuNanos() / Math.clamp(router.getNodeCount(), 1, tasks.bucketCount()), 0, 0, 0);
+    context.query().recordScannedDays(ScanTask.countDays(tasks.indexTasks()));
+    long startNanos = statistics.getCount(Counter.STORAGE_CPU_NANOS);
+    try (Permit _ = router.getAdmission().acquirePermit(context.query(), cost)) {
+      completeOutputs();
+    }
+    long cpuNanos = statistics.getCount(Counter.STORAGE_CPU_NANOS) - startNanos;
+    router
+        .getCostModel()
+        .recordCost(
+            shape,
+            new ScanCostModel.Cost(
+                router.getCostModel().estimateCost(shape).readFraction(), cpuNanos, 0));
   }
 
   private static DistributedScan scanOtherRows(

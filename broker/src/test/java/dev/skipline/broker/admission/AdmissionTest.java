@@ -7,10 +7,15 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.task.Overload;
 import dev.skipline.core.task.TaskUsage;
 import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics.Counter;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -19,15 +24,17 @@ class AdmissionTest {
   private static final long SECOND = 1_000_000_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final long MEMORY_BYTES = 30L << 30;
-  private static final ClusterLoad IDLE = new ClusterLoad(12, 48, MEMORY_BYTES, 0.5, 0);
-  private static final ClusterLoad SATURATED = new ClusterLoad(12, 48, MEMORY_BYTES, 1, 0);
+  private static final Overload OVERLOAD =
+      new Overload(20 * SECOND, 0.2 * SECOND, Map.of(WorkloadGroup.DEFAULT.name(), SECOND));
+  private static final ClusterLoad IDLE = createLoad(0, 0);
+  private static final ClusterLoad OVERLOADED = createLoad(7, 0);
   private static final WorkCost ALL_MEMORY = new WorkCost(0, 0, MEMORY_BYTES, 0);
   private static final WorkCost SHORT_SCAN = new WorkCost(SECOND / 100, 0, 0, 0);
   private static final WorkCost LONG_SCAN = new WorkCost(10 * SECOND, 0, 0, 0);
-  private static final TaskUsage LONG_CPU_WAIT =
-      new TaskUsage(0, 0, 0, 0, 0, 0, 0, 0, 60 * SECOND, 0);
+  private static final WorkCost UNKNOWN_SCAN = new WorkCost(0, 0, 0, 0);
+  private static final WorkCost LONG_COLD_SCAN = new WorkCost(0, 10 * SECOND, 0, 0);
 
-  private volatile ClusterLoad load = SATURATED;
+  private volatile ClusterLoad load = IDLE;
 
   private final Admission admission =
       new Admission(
@@ -41,6 +48,24 @@ class AdmissionTest {
             public void refreshLoad() {}
           },
           new CpuScheduler(1));
+
+  private static ClusterLoad createLoad(int cpuOverloadCount, int diskOverloadCount) {
+    return new ClusterLoad(
+        12,
+        48,
+        MEMORY_BYTES,
+        Collections.nCopies(cpuOverloadCount, OVERLOAD),
+        Collections.nCopies(diskOverloadCount, OVERLOAD));
+  }
+
+  /** Reports the further CPU time, prediction and wait of a statement that uses one node. */
+  private static void reportUsage(
+      QueryContext context, long usedNanos, long remainingNanos, long waitNanos) {
+    context.getStatistics().addCount(Counter.STORAGE_CPU_NANOS, usedNanos);
+    context.getStatistics().addRemainingCpuNanos(remainingNanos);
+    context.recordUsage(
+        new TaskUsage(usedNanos, 0, 0, 0, 0, 0, 0, 0, waitNanos, 0, remainingNanos, 0));
+  }
 
   private static void assertRefused(ThrowingCallable call) {
     assertThatThrownBy(call).extracting("state").isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
@@ -67,31 +92,60 @@ class AdmissionTest {
   }
 
   @Test
-  void overloadRefusesLongStatementsOnlyWhileTheirResourceIsSaturated()
-      throws InterruptedException {
-    QueryContext first = startStatement(LONG_SCAN);
-    QueryContext export = startStatement(LONG_SCAN);
-    export.markRowsReturned();
-    Thread.sleep(2100);
-    QueryContext last = startStatement(LONG_SCAN);
-    first.recordUsage(LONG_CPU_WAIT);
-    first.checkCancellation();
-    last.recordUsage(LONG_CPU_WAIT);
-    assertRefused(last::checkCancellation);
-    export.recordUsage(LONG_CPU_WAIT);
-    export.checkCancellation();
-
-    assertRefused(() -> startStatement(new WorkCost(1000 * SECOND, 0, 0, 0)));
+  void arrivalIsRefusedOnlyAboveTheCutoffOfMostNodesForItsResource() {
+    load = OVERLOADED;
+    assertRefused(() -> startStatement(LONG_SCAN));
     startStatement(SHORT_SCAN);
-    startStatement(new WorkCost(0, 1000 * SECOND, 0, 0));
-    load = IDLE;
-    startStatement(new WorkCost(1000 * SECOND, 0, 0, 0));
-    first.recordUsage(LONG_CPU_WAIT);
-    first.checkCancellation();
+    startStatement(LONG_COLD_SCAN);
+    QueryContext narrow = createContext(0);
+    narrow.recordScannedDays(1);
+    admission.acquirePermit(narrow, new WorkCost(4 * SECOND, 0, 0, 0)).close();
+
+    load = createLoad(6, 7);
+    startStatement(LONG_SCAN);
+    assertRefused(() -> startStatement(LONG_COLD_SCAN));
   }
 
   @Test
-  void statementThatWouldTimeOutIsRefusedAtOnceOnBusyNodes() {
+  void arrivalOfUnknownSizeIsRefusedByItsFirstPrediction() {
+    load = OVERLOADED;
+    QueryContext large = startStatement(UNKNOWN_SCAN);
+    reportUsage(large, SECOND / 10, SECOND, 0);
+    assertRefused(large::checkCancellation);
+    QueryContext small = startStatement(UNKNOWN_SCAN);
+    reportUsage(small, SECOND / 100, SECOND / 10, 60 * SECOND);
+    small.checkCancellation();
+  }
+
+  @Test
+  void burstWaitsHoweverLongUntilArrivalsAreRefused() {
+    QueryContext waiting = startStatement(LONG_SCAN);
+    load = OVERLOADED;
+    reportUsage(waiting, 0, 0, 60 * SECOND);
+    waiting.checkCancellation();
+    assertRefused(() -> startStatement(LONG_SCAN));
+    reportUsage(waiting, 0, 0, 60 * SECOND);
+    assertRefused(waiting::checkCancellation);
+  }
+
+  @Test
+  void statementWithProgressOrRowsOrTimeLeftIsFinished() {
+    QueryContext advanced = startStatement(LONG_SCAN);
+    QueryContext export = startStatement(LONG_SCAN);
+    export.markRowsReturned();
+    QueryContext recent = startStatement(LONG_SCAN);
+    load = OVERLOADED;
+    assertRefused(() -> startStatement(LONG_SCAN));
+    reportUsage(advanced, 3 * SECOND, 7 * SECOND, 60 * SECOND);
+    reportUsage(export, 0, 0, 60 * SECOND);
+    reportUsage(recent, 0, 0, 9 * SECOND);
+    List.of(advanced, export, recent).forEach(QueryContext::checkCancellation);
+    admission.acquirePermit(advanced, new WorkCost(7 * SECOND, 0, 0, 0)).close();
+  }
+
+  @Test
+  void statementThatWouldTimeOutIsRefusedAtOnceOnOverloadedNodes() {
+    load = createLoad(0, 7);
     assertRefused(() -> admission.acquirePermit(createContext(500), LONG_SCAN));
     admission.acquirePermit(createContext(60_000), LONG_SCAN).close();
     load = IDLE;

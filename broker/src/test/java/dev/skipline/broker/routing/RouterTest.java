@@ -93,7 +93,7 @@ class RouterTest {
 
   @Test
   void nodeThatReplaysItsSamplesGetsNoQueries() {
-    nodes.getFirst().recordLoad(new NodeLoad(0, 1, 1 << 30, 0, 0, 0, 0, true));
+    nodes.getFirst().recordLoad(new NodeLoad(0, 1, 1 << 30, 0, 0, 0, 0, true, null, null));
     assertThat(DoubleStream.generate(nodes.getFirst()::drawSlowStartPenalty).limit(100))
         .containsOnly(RoutingPolicy.SLOW_START_PENALTY);
   }

@@ -17,6 +17,7 @@ public final class ResourceAccount {
   private final WaitTimer admissionWait = new WaitTimer();
   private final WaitTimer cpuWait = new WaitTimer();
   private final WaitTimer diskWait = new WaitTimer();
+  private final Progress progress = new Progress();
 
   // Guarded by this.
   private long chunksRead;
@@ -42,25 +43,30 @@ public final class ResourceAccount {
     return group;
   }
 
+  public Progress getProgress() {
+    return progress;
+  }
+
   /**
    * Returns the CPU time per node that its statement has had or is expected to need, if more, with
    * the discount of a narrow statement. A pause of this node demotes nothing.
    */
   public long getSizeNanos() {
-    return Math.max(expectedNanos, priorNanos + getCpuNanos()) / sizeDivisor;
+    return applyDiscount(getUsedNanos() + estimateRemainingNanos());
   }
 
-  long getExpectedSizeNanos() {
-    return expectedNanos / sizeDivisor;
+  long applyDiscount(long nanos) {
+    return nanos / sizeDivisor;
   }
 
-  boolean exceedsEstimate() {
-    return priorNanos + getCpuNanos() >= expectedNanos;
+  /** Returns the CPU time per node that its statement has had. */
+  long getUsedNanos() {
+    return priorNanos + getCpuNanos();
   }
 
-  /** Returns whether its statement has had most of its service in earlier requests. */
-  boolean isContinuation() {
-    return priorNanos > getCpuNanos();
+  /** Returns the further CPU time that its statement is known to need on this node. */
+  public long estimateRemainingNanos() {
+    return Math.max(expectedNanos - getUsedNanos(), progress.getRemainingCpuNanos());
   }
 
   /** Returns a number that is larger for a later account. */
@@ -90,7 +96,7 @@ public final class ResourceAccount {
   }
 
   void addCpuNanos(long nanos) {
-    cpuNanos.addAndGet(nanos);
+    progress.recordCpuNanos(cpuNanos.addAndGet(nanos));
   }
 
   /** Returns the time that its reads would take on an otherwise idle, saturated disk. */
@@ -124,7 +130,9 @@ public final class ResourceAccount {
         diskWait.getNanos(),
         admissionWait.getNanos(),
         cpuWait.getNanos(),
-        getDiskNanos());
+        getDiskNanos(),
+        progress.getRemainingCpuNanos(),
+        progress.estimateRemainingDiskNanos(getDiskNanos()));
   }
 
   public long getElapsedNanos() {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The work that waits for a core, in levels by the {@link ResourceAccount#getSizeNanos size} of its
  * statement. The levels have fixed shares, so that small statements go first and large ones still
  * finish. In each level, workload groups share by weight. A group's statements run to completion,
- * the smallest and then the oldest first, so that few hold memory and one that is refused under
- * overload has cost little. Not thread-safe.
+ * the one with the least remaining time and then the oldest first, so that few hold memory and one
+ * that is refused under overload has cost little. Not thread-safe.
  */
 final class RunQueue<T> {
   /** The shares of the levels while all wait. */
@@ -49,12 +49,11 @@ final class RunQueue<T> {
 
   /** Thread-safe. */
   int computeLevel(ResourceAccount account) {
-    return Math.min(LEVEL_WEIGHTS.size() - 1, computeSizeClass(account));
+    return Math.min(LEVEL_WEIGHTS.size() - 1, computeSizeClass(account.getSizeNanos()));
   }
 
-  /** Returns the level that the statement would have if there were no last one. */
-  private int computeSizeClass(ResourceAccount account) {
-    long sizeNanos = account.getSizeNanos();
+  /** Returns the level that a statement would have if there were no last one. */
+  private int computeSizeClass(long sizeNanos) {
     int sizeClass = 0;
     while (sizeNanos > getUpperBoundNanos(sizeClass)) {
       sizeClass++;
@@ -67,15 +66,16 @@ final class RunQueue<T> {
         firstLevelNanos, LongMath.saturatedPow(CpuPolicy.LEVEL_SIZE_RATIO, sizeClass));
   }
 
+  /**
+   * Returns the statement's remaining time. An unknown one counts as a part of its used time,
+   * rounded to a size class so that the rank rarely changes.
+   */
   private long computeRank(ResourceAccount account) {
-    if (!account.exceedsEstimate()) {
-      return account.getExpectedSizeNanos();
-    }
-    // A statement of unknown size counts as typical of its class, so its rank rarely changes.
-    long typicalNanos =
-        Math.max(account.getExpectedSizeNanos(), getUpperBoundNanos(computeSizeClass(account)) / 2);
-    // Later stages precede new scans of that class, which would otherwise never reach their end.
-    return account.isContinuation() ? typicalNanos / CpuPolicy.LEVEL_SIZE_RATIO : typicalNanos;
+    long usedBoundNanos =
+        getUpperBoundNanos(computeSizeClass(account.applyDiscount(account.getUsedNanos())));
+    return Math.max(
+        account.applyDiscount(account.estimateRemainingNanos()),
+        usedBoundNanos / (2 * CpuPolicy.LEVEL_SIZE_RATIO));
   }
 
   void add(ResourceAccount account, T work) {

@@ -59,7 +59,7 @@ class RunQueueTest {
   }
 
   @Test
-  void statementsOfALevelRunToCompletionSmallestAndOldestFirst() {
+  void statementsOfALevelRunToCompletionByRemainingTimeAndAge() {
     addStatement("large", 0, 300);
     addStatement("later stage", 200, 0);
     var unknown = new ResourceAccount(WorkloadGroup.DEFAULT);
@@ -77,7 +77,33 @@ class RunQueueTest {
     }
     assertThat(turns)
         .containsExactly(
-            "later stage", "small and old", "small and new", "narrow", "unknown", "large");
+            "later stage", "unknown", "small and old", "small and new", "narrow", "large");
+  }
+
+  /** Returns an account that has run {@code doneCount} of 100 steps of 1 ms after its startup. */
+  private static ResourceAccount runSteps(long startupMillis, int doneCount) {
+    var account = new ResourceAccount(WorkloadGroup.DEFAULT);
+    account.getProgress().expectSteps(100);
+    account.addCpuNanos(startupMillis * MILLISECOND);
+    for (int step = 0; step < doneCount; step++) {
+      account.getProgress().addSteps(1);
+      account.addCpuNanos(MILLISECOND);
+    }
+    return account;
+  }
+
+  @Test
+  void progressPredictsTheSizeWithoutItsFixedCosts() {
+    assertThat(runSteps(0, 4).getSizeNanos()).isEqualTo(4 * MILLISECOND);
+    assertThat(runSteps(0, 8).getSizeNanos()).isEqualTo(100 * MILLISECOND);
+    assertThat(runSteps(50, 4).getSizeNanos()).isEqualTo(150 * MILLISECOND);
+  }
+
+  @Test
+  void statementThatIsMostlyDonePrecedesASmallerNewOne() {
+    addStatement("new", 0, 90);
+    queue.add(runSteps(100, 90), "mostly done");
+    assertThat(runSlice(0).work()).isEqualTo("mostly done");
   }
 
   @Test

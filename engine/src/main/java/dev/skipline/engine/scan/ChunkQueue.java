@@ -1,6 +1,7 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.Progress;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.ChunkClaims;
 import dev.skipline.engine.plan.ScanOptions;
@@ -21,6 +22,7 @@ final class ChunkQueue {
   private final List<ScanResult.Remainder> remainders = new ArrayList<>();
   private final long maxResultBytes;
   private final ChunkClaims claims;
+  private final Progress progress;
 
   /** Whether the scan can stop at the byte limit, and so must take chunks in request order. */
   private final boolean isPaged;
@@ -33,6 +35,7 @@ final class ChunkQueue {
   ChunkQueue(List<List<SegmentScan>> resultGroups, ScanOutput output, ScanOptions options) {
     maxResultBytes = options.maxResultBytes();
     claims = options.claims();
+    progress = options.account().getProgress();
     isPaged = output.isPaged();
     // Chunks ascend by time and cluster key, so a descending top-N finds its bound at the end.
     boolean reversesChunks = output.isDescending();
@@ -115,6 +118,7 @@ final class ChunkQueue {
   }
 
   private void countTaken(int count) {
+    progress.addSteps(count);
     takenChunks += count;
     remainingChunks -= count;
   }

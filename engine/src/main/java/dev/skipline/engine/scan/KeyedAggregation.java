@@ -8,6 +8,7 @@ import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.task.Progress;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
@@ -60,6 +61,7 @@ public final class KeyedAggregation implements AutoCloseable {
   private final SegmentSource segments;
   private final ScanContext context;
   private final KeyRanges ranges;
+  private final Progress progress;
   private final List<ColumnReference> inputColumns;
   private final MemoryReservation inputMemory;
 
@@ -70,11 +72,13 @@ public final class KeyedAggregation implements AutoCloseable {
   private final AtomicReference<ScanStatistics> statistics =
       new AtomicReference<>(ScanStatistics.ZERO);
 
-  KeyedAggregation(KeyedScan keyed, SegmentSource segments) {
+  KeyedAggregation(KeyedScan keyed, SegmentSource segments, Progress progress) {
+    this.progress = progress;
     this.keyed = keyed;
     this.segments = segments;
     context = segments.context();
     ranges = callBound(() -> new KeyRanges(keyed, segments));
+    progress.expectSteps(ranges.getCount());
     inputColumns = KeyedScan.listInputColumns(keyed.groups());
     inputMemory = new MemoryReservation(context.getMemory());
     while (inputByRange.size() < ranges.getCount()) {
@@ -188,6 +192,7 @@ public final class KeyedAggregation implements AutoCloseable {
       while (batches.isEmpty()) {
         int range = nextRange.getAndIncrement();
         if (range < ranges.getCount()) {
+          progress.addSteps(1);
           batches.addAll(callBound(() -> aggregateRange(range)));
         } else if (counts == null) {
           return null;

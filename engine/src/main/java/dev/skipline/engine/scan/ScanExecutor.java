@@ -39,6 +39,11 @@ public final class ScanExecutor implements AutoCloseable {
     maxRequestCount = 512 + 64 * scheduler.getCoreCount();
   }
 
+  /** Returns the number of active scans from which it refuses those of long statements. */
+  public int getMaxLongRequestCount() {
+    return maxRequestCount / 2;
+  }
+
   /**
    * Scans each of {@code resultGroups} into a partial result of its own; limits apply per group.
    * Cancelling the future stops the work within a block of rows. The future fails with {@link
@@ -51,7 +56,8 @@ public final class ScanExecutor implements AutoCloseable {
       ScanOptions options,
       Function<FileId, Segment> segments) {
     // Long statements are refused first, so that they cannot lock out lookups.
-    int limit = scheduler.isLongRequest(options.account()) ? maxRequestCount / 2 : maxRequestCount;
+    int limit =
+        scheduler.isLongRequest(options.account()) ? getMaxLongRequestCount() : maxRequestCount;
     if (activeJobs.size() - coldJobCount.get() >= limit) {
       return CompletableFuture.failedFuture(
           SqlException.of(
@@ -96,7 +102,8 @@ public final class ScanExecutor implements AutoCloseable {
         new SegmentSource(
             segments,
             prefetchPool,
-            new ScanContext(true, memory, DiskScheduler.SHARED.openAccount(account))));
+            new ScanContext(true, memory, DiskScheduler.SHARED.openAccount(account))),
+        account.getProgress());
   }
 
   private void admitColdJob(ScanJob job, CompletableFuture<?> result, int limit) {

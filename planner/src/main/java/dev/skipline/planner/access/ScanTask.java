@@ -3,6 +3,8 @@ package dev.skipline.planner.access;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.storage.part.Part;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
 /**
@@ -60,6 +62,16 @@ public record ScanTask(
       }
     }
     return groups.toIntArray();
+  }
+
+  public static int countDays(List<ScanTask> tasks) {
+    IntSet days = new IntOpenHashSet();
+    for (ScanTask task : tasks) {
+      if (task.part.day() != Part.NO_DAY && !Part.isStrayDay(task.part.day())) {
+        days.add(task.part.day());
+      }
+    }
+    return days.size();
   }
 
   public static long sumRows(List<ScanTask> tasks) {

@@ -40,7 +40,7 @@ public final class QueryContext {
   private final Set<Authorization> authorizations = ConcurrentHashMap.newKeySet();
   private volatile @Nullable String userName;
   private final AtomicInteger maxScannedDayCount = new AtomicInteger();
-  private volatile long expectedNanos;
+  private final Queue<Long> expectedNanos = new ConcurrentLinkedQueue<>();
   private volatile Consumer<TaskUsage> usageListener = _ -> {};
   private volatile boolean hasReturnedRows;
 
@@ -142,7 +142,7 @@ public final class QueryContext {
         getRemainingMillis(),
         SemanticsVersion.CURRENT,
         getUsedNanos(),
-        expectedNanos,
+        expectedNanos.stream().reduce(0L, Math::max),
         isNarrow());
   }
 
@@ -163,9 +163,19 @@ public final class QueryContext {
         / Math.max(1, statistics.getContactedNodeCount());
   }
 
-  /** Sets {@link TaskContext#expectedNanos}. */
-  public void setExpectedNanos(long nanos) {
-    expectedNanos = nanos;
+  /** Returns {@link #getUsedNanos} plus what the nodes predict for the running requests. */
+  public long getProjectedNanos() {
+    return getUsedNanos()
+        + statistics.getRemainingCpuNanos() / Math.max(1, statistics.getContactedNodeCount());
+  }
+
+  /** Raises {@link TaskContext#expectedNanos} to {@code nanos}, until it is removed. */
+  public void addExpectedNanos(long nanos) {
+    expectedNanos.add(nanos);
+  }
+
+  public void removeExpectedNanos(long nanos) {
+    expectedNanos.remove(nanos);
   }
 
   /** Replaces the receiver of {@link #recordUsage}, which must not block. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -67,6 +68,7 @@ public final class QueryStatistics {
   private final ElapsedTime elapsedTime = new ElapsedTime();
   private final List<StageProfile> stages = new ArrayList<>();
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+  private final AtomicLong remainingCpuNanos = new AtomicLong();
   private final BitSet contactedNodes = new BitSet();
   private final Set<String> projections = new LinkedHashSet<>();
 
@@ -101,6 +103,15 @@ public final class QueryStatistics {
   /** Returns the figures that the statement's role may see. */
   public QueryStatistics redactFigures() {
     return isRestricted ? new QueryStatistics(() -> 0, queryId) : this;
+  }
+
+  /** Returns the further CPU time that the storage nodes predict for the running requests. */
+  public long getRemainingCpuNanos() {
+    return remainingCpuNanos.get();
+  }
+
+  public void addRemainingCpuNanos(long nanos) {
+    remainingCpuNanos.addAndGet(nanos);
   }
 
   public ElapsedTime getElapsedTime() {

@@ -1,10 +1,17 @@
 package dev.skipline.worker.read;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.skipline.core.task.Backlog;
 import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.task.Overload;
+import dev.skipline.core.task.ResourceAccount;
+import dev.skipline.engine.scan.ScanExecutor;
+import dev.skipline.rpc.RpcServer;
 import dev.skipline.storage.disk.DiskScheduler;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Moving averages of this process's load, sampled when they are read. Thread-safe. */
 final class LoadMeter {
@@ -13,7 +20,8 @@ final class LoadMeter {
   private static final double DISK_LOAD_AVERAGE_NANOS = 200e6;
 
   private final CpuScheduler cpu = CpuScheduler.getShared();
-  private final long memoryBytes;
+  private final RpcServer server;
+  private final ScanExecutor executor;
   private final ScanWarmUp warmUp;
   private long sampleNanos = System.nanoTime();
   private long readingNanos = sampleNanos;
@@ -22,16 +30,20 @@ final class LoadMeter {
   private double utilization;
   private double diskUtilization;
   private double diskLoad;
+  private @Nullable Overload cpuOverload;
+  private @Nullable Overload diskOverload;
 
-  LoadMeter(long memoryBytes, ScanWarmUp warmUp) {
+  LoadMeter(RpcServer server, ScanExecutor executor, ScanWarmUp warmUp) {
     this.warmUp = warmUp;
-    this.memoryBytes = memoryBytes;
+    this.server = server;
+    this.executor = executor;
   }
 
   synchronized ReadProtocol.NodeLoad getLoad() {
     long nowNanos = System.nanoTime();
     if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
       sampleUtilization(nowNanos - sampleNanos);
+      sampleBacklog();
       sampleNanos = nowNanos;
     }
     diskLoad =
@@ -43,12 +55,21 @@ final class LoadMeter {
     return new ReadProtocol.NodeLoad(
         utilization,
         cpu.getCoreCount(),
-        memoryBytes,
+        server.getNodePool().getLimitBytes(),
         cpu.getLoad(),
         diskLoad,
         diskUtilization,
         warmUp.getWarmth(),
-        warmUp.isReplaying());
+        warmUp.isReplaying(),
+        cpuOverload,
+        diskOverload);
+  }
+
+  /** Brokers should refuse long statements well before the executor does, regardless of size. */
+  private void sampleBacklog() {
+    List<ResourceAccount> accounts = server.listRunningAccounts();
+    cpuOverload = Backlog.findCpuOverload(accounts, cpu, executor.getMaxLongRequestCount() / 2);
+    diskOverload = Backlog.findDiskOverload(accounts);
   }
 
   private void sampleUtilization(long elapsedNanos) {

@@ -4,6 +4,7 @@ import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.join.SharedArrays;
+import dev.skipline.core.task.Overload;
 import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.plan.ScanOutput;
@@ -167,6 +168,8 @@ public final class ReadProtocol {
    * @param diskUtilization the recent share of time in which its disk was read
    * @param warmth grows from 0 at its start to 1 when it runs at full speed
    * @param isReplaying whether it is warming itself up, and is not ready yet
+   * @param cpuOverload null unless too much work waits for its cores
+   * @param diskOverload the same for its disk
    */
   public record NodeLoad(
       double utilization,
@@ -176,7 +179,9 @@ public final class ReadProtocol {
       double diskLoad,
       double diskUtilization,
       double warmth,
-      @Tag(Tag.FIRST_HINT) boolean isReplaying) {
+      @Tag(Tag.FIRST_HINT) boolean isReplaying,
+      @Nullable Overload cpuOverload,
+      @Nullable Overload diskOverload) {
     /** What a broker assumes until a node's first report. */
     public static final NodeLoad UNKNOWN = new NodeLoad(0, 1, 1 << 30, 0, 0, 0, 0);
 
@@ -188,7 +193,17 @@ public final class ReadProtocol {
         double diskLoad,
         double diskUtilization,
         double warmth) {
-      this(utilization, coreCount, memoryBytes, cpuLoad, diskLoad, diskUtilization, warmth, false);
+      this(
+          utilization,
+          coreCount,
+          memoryBytes,
+          cpuLoad,
+          diskLoad,
+          diskUtilization,
+          warmth,
+          false,
+          null,
+          null);
     }
   }
 

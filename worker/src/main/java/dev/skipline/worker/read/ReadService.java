@@ -82,7 +82,7 @@ public final class ReadService implements AutoCloseable {
     arrayRelay = new ArrayRelay(server, client, arrayCache);
     stealService = new StealService(server);
     this.scanListener = scanListener;
-    loadMeter = new LoadMeter(server.getNodePool().getLimitBytes(), warmUp);
+    loadMeter = new LoadMeter(server, executor, warmUp);
     server.register(
         ReadProtocol.GET_LOAD, _ -> CompletableFuture.completedFuture(loadMeter.getLoad()));
     files = new LocalReader(store, scrubber);
@@ -182,6 +182,12 @@ public final class ReadService implements AutoCloseable {
 
   private CompletableFuture<Reply> submitScan(
       ReadProtocol.ScanRequest request, ChunkClaims claims, NodeTask task) {
+    // A page of rows may end long before its chunks do.
+    if (request.fragment() != null || !request.output().isPaged()) {
+      task.getAccount()
+          .getProgress()
+          .expectSteps(request.resultGroups().stream().mapToInt(SlicedScan::countChunks).sum());
+    }
     if (request.fragment() != null) {
       return runScanFragment(request, request.fragment(), claims, task);
     }
