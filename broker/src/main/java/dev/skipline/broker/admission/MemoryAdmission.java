@@ -75,7 +75,10 @@ final class MemoryAdmission {
       QueryContext context, MemoryQueue queue, double charge, Duration maxWait) {
     var ticket =
         new MemoryQueue.Ticket(
-            context.getAccount().getGroup(), Math.min(1, charge), System.nanoTime());
+            context.getAccount().getGroup(),
+            Math.min(1, charge),
+            System.nanoTime(),
+            context.isNarrow());
     synchronized (this) {
       queue.addTicket(ticket, permitHolders.contains(context));
       permitHolders.add(context);

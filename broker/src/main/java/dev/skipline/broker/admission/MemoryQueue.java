@@ -18,7 +18,10 @@ import java.util.concurrent.CompletableFuture;
  * shares of a window. The caller synchronizes all calls and passes the time.
  */
 final class MemoryQueue {
-  /** A group's first ticket may exceed the window; nodes take the memory from the other groups. */
+  /**
+   * A group's first ticket may exceed the window; nodes take the memory from the other groups. So
+   * may narrow statements, as long as their own charges fit the excess.
+   */
   private static final double MAX_OVERDRAFT = 1.5;
 
   /** A ticket is queued as if it arrived later by this time for a charge of a whole window. */
@@ -32,9 +35,11 @@ final class MemoryQueue {
     final WorkloadGroup group;
     final double charge;
     final long arrivalNanos;
+    final boolean isNarrow;
     final CompletableFuture<Boolean> admission = new CompletableFuture<>();
 
-    Ticket(WorkloadGroup group, double charge, long arrivalNanos) {
+    Ticket(WorkloadGroup group, double charge, long arrivalNanos, boolean isNarrow) {
+      this.isNarrow = isNarrow;
       this.group = group;
       this.charge = charge;
       this.arrivalNanos = arrivalNanos;
@@ -57,6 +62,7 @@ final class MemoryQueue {
   private final Multiset<WorkloadGroup> groups = HashMultiset.create();
 
   private double runningCharge;
+  private double narrowCharge;
   private int runningCount;
 
   /** An arrival is refused if a ticket of its group that precedes it has waited {@code burst}. */
@@ -71,8 +77,10 @@ final class MemoryQueue {
    * @param mustStart whether the statement holds other memory, so that waiting could deadlock
    */
   void addTicket(Ticket ticket, boolean mustStart) {
-    if (mustStart
-        || (!groups.contains(ticket.group) && runningCharge + ticket.charge <= MAX_OVERDRAFT)) {
+    boolean mayOverdraw =
+        !groups.contains(ticket.group)
+            || (ticket.isNarrow && narrowCharge + ticket.charge <= MAX_OVERDRAFT - 1);
+    if (mustStart || (mayOverdraw && runningCharge + ticket.charge <= MAX_OVERDRAFT)) {
       startTicket(ticket);
     } else if (waiters.stream().anyMatch(waiter -> provesOverload(waiter, ticket))) {
       throw createOverloadError();
@@ -97,6 +105,7 @@ final class MemoryQueue {
       queue.removeIf(ticket::equals);
     } else {
       runningCharge = --runningCount == 0 ? 0 : runningCharge - ticket.charge;
+      narrowCharge -= ticket.isNarrow ? ticket.charge : 0;
     }
     admitWaiters();
   }
@@ -127,6 +136,7 @@ final class MemoryQueue {
   private void startTicket(Ticket ticket) {
     runningCount++;
     runningCharge += ticket.charge;
+    narrowCharge += ticket.isNarrow ? ticket.charge : 0;
     queue.chargeService(ticket.group, ticket.charge);
     ticket.admission.complete(true);
   }

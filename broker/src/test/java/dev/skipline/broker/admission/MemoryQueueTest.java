@@ -19,9 +19,13 @@ class MemoryQueueTest {
   private long nowNanos;
 
   private List<Ticket> addTickets(WorkloadGroup group, int count, double charge) {
+    return addTickets(group, count, charge, false);
+  }
+
+  private List<Ticket> addTickets(WorkloadGroup group, int count, double charge, boolean isNarrow) {
     List<Ticket> tickets = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      tickets.add(new Ticket(group, charge, nowNanos++));
+      tickets.add(new Ticket(group, charge, nowNanos++, isNarrow));
       queue.addTicket(tickets.getLast(), false);
     }
     return tickets;
@@ -43,6 +47,15 @@ class MemoryQueueTest {
     assertThat(countAdmitted(addTickets(WorkloadGroup.ofUser("bob"), 3, 0.24))).isEqualTo(1);
     tickets.forEach(queue::removeTicket);
     assertThat(countAdmitted(addTickets(ALICE, 1, 0.24))).isEqualTo(1);
+  }
+
+  @Test
+  void narrowStatementsHaveABoundedShareThatLongOnesCannotHold() {
+    addTickets(ALICE, 50, 0.25);
+    List<Ticket> narrow = addTickets(ALICE, 3, 0.2, true);
+    assertThat(countAdmitted(narrow)).isEqualTo(2);
+    queue.removeTicket(narrow.getFirst());
+    assertThat(countAdmitted(addTickets(ALICE, 1, 0.2, true))).isEqualTo(1);
   }
 
   @Test

@@ -20,6 +20,21 @@ final class CpuPolicy {
   /** The first level of long statements. */
   static final int LONG_LEVEL = 2;
 
+  /**
+   * The first level in which statements age: each such wait counts like halving the remaining time.
+   * Without that, a statement whose estimate is too high would starve among its equals. Earlier
+   * levels hold interactive statements, which must not queue behind a backlog of older ones.
+   */
+  static final int FIRST_AGING_LEVEL = LONG_LEVEL + 1;
+
+  static final long AGING_HALF_LIFE_NANOS = 3_000_000_000L;
+
+  /** A long statement that has waited this long is not interactive, and moves to an aging level. */
+  static final long MAX_INTERACTIVE_WAIT_NANOS = 1_500_000_000;
+
+  /** Waiting statements are checked for that once in so many ticks. */
+  static final int AGING_TICK_COUNT = 64;
+
   /** Bounds the wait of a level after a turn that could not be preempted. */
   static final long MAX_LEVEL_DEBT_NANOS = 20_000_000;
 

@@ -406,7 +406,7 @@ public final class CpuScheduler {
     long sampleNanos = System.nanoTime();
     lastActivityNanos = sampleNanos;
     List<Runnable> dispatches = new ArrayList<>();
-    while (true) {
+    for (long tick = 0; ; tick++) {
       LockSupport.parkNanos(CpuPolicy.TICK_NANOS);
       synchronized (this) {
         long nowNanos = System.nanoTime();
@@ -421,6 +421,9 @@ public final class CpuScheduler {
         sampleRunners(nowNanos, nowNanos - sampleNanos);
         sampleNanos = nowNanos;
         reservedCount = countReservedCores(nowNanos);
+        if (tick % CpuPolicy.AGING_TICK_COUNT == 0) {
+          queue.moveOverdueEntries();
+        }
         for (Runnable dispatch = grantCore(); dispatch != null; dispatch = grantCore()) {
           dispatches.add(dispatch);
         }

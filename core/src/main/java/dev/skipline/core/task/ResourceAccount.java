@@ -135,6 +135,10 @@ public final class ResourceAccount {
         progress.estimateRemainingDiskNanos(getDiskNanos()));
   }
 
+  long getCreatedNanos() {
+    return createdNanos;
+  }
+
   public long getElapsedNanos() {
     return System.nanoTime() - createdNanos;
   }

@@ -2,7 +2,9 @@ package dev.skipline.core.task;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.DoubleMath;
 import com.google.common.math.LongMath;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -49,7 +51,11 @@ final class RunQueue<T> {
 
   /** Thread-safe. */
   int computeLevel(ResourceAccount account) {
-    return Math.min(LEVEL_WEIGHTS.size() - 1, computeSizeClass(account.getSizeNanos()));
+    int level = Math.min(LEVEL_WEIGHTS.size() - 1, computeSizeClass(account.getSizeNanos()));
+    return level == CpuPolicy.LONG_LEVEL
+            && account.getCpuWait().getNanos() > CpuPolicy.MAX_INTERACTIVE_WAIT_NANOS
+        ? CpuPolicy.FIRST_AGING_LEVEL
+        : level;
   }
 
   /** Returns the level that a statement would have if there were no last one. */
@@ -70,7 +76,7 @@ final class RunQueue<T> {
    * Returns the statement's remaining time. An unknown one counts as a part of its used time,
    * rounded to a size class so that the rank rarely changes.
    */
-  private long computeRank(ResourceAccount account) {
+  private long estimateRemainingNanos(ResourceAccount account) {
     long usedBoundNanos =
         getUpperBoundNanos(computeSizeClass(account.applyDiscount(account.getUsedNanos())));
     return Math.max(
@@ -78,9 +84,30 @@ final class RunQueue<T> {
         usedBoundNanos / (2 * CpuPolicy.LEVEL_SIZE_RATIO));
   }
 
+  private long computeRank(ResourceAccount account, int level) {
+    long remainingNanos = estimateRemainingNanos(account);
+    return level < CpuPolicy.FIRST_AGING_LEVEL
+        ? remainingNanos
+        : account.getCreatedNanos()
+            + (long) (CpuPolicy.AGING_HALF_LIFE_NANOS * DoubleMath.log2((double) remainingNanos));
+  }
+
+  /** Moves the entries that have waited too long for a level without aging. */
+  void moveOverdueEntries() {
+    List<Entry<T>> overdue = new ArrayList<>();
+    levels
+        .get(CpuPolicy.LONG_LEVEL)
+        .entries
+        .removeIf(entry -> computeLevel(entry.account) > entry.level && overdue.add(entry));
+    for (Entry<T> entry : overdue) {
+      forgetEntry(entry);
+      add(entry.account, entry.work);
+    }
+  }
+
   void add(ResourceAccount account, T work) {
     int index = computeLevel(account);
-    long rankNanos = computeRank(account);
+    long rankNanos = computeRank(account, index);
     account.addCpuDemand(1, 0);
     Level level = levels.get(index);
     // An idle level earns no credit.

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RunQueueTest {
@@ -104,6 +106,18 @@ class RunQueueTest {
     addStatement("new", 0, 90);
     queue.add(runSteps(100, 90), "mostly done");
     assertThat(runSlice(0).work()).isEqualTo("mostly done");
+  }
+
+  @Test
+  void overestimatedStatementsDoNotStarveAndDelayNoInteractiveOne() throws InterruptedException {
+    addStatement("old and medium", 0, 70);
+    addStatement("old and large", 0, 120);
+    Thread.sleep(Duration.ofNanos(CpuPolicy.MAX_INTERACTIVE_WAIT_NANOS).plusMillis(100));
+    queue.moveOverdueEntries();
+    addStatement("interactive", 0, 75);
+    addStatement("new", 0, 100);
+    assertThat(Stream.generate(() -> runSlice(0).work()).limit(4))
+        .containsExactly("interactive", "old and medium", "old and large", "new");
   }
 
   @Test
