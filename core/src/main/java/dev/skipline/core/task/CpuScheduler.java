@@ -1,5 +1,6 @@
 package dev.skipline.core.task;
 
+import com.google.common.math.DoubleMath;
 import dev.skipline.core.error.FatalErrors;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -57,6 +58,10 @@ public final class CpuScheduler {
   /** One thread's state in the scheduler. The scheduler's monitor guards its fields. */
   private final class Runner implements Waiter {
     ResourceAccount account;
+
+    /** Whether it runs tasks, which queue again after each slice. */
+    final boolean isSliced;
+
     @Nullable Thread thread;
     volatile State state = State.DETACHED;
     volatile boolean isPreempted;
@@ -67,7 +72,8 @@ public final class CpuScheduler {
     /** The thread's CPU clock when it was last charged. Guarded by the runner. */
     private long chargedCpuNanos;
 
-    Runner(ResourceAccount account) {
+    Runner(ResourceAccount account, boolean isSliced) {
+      this.isSliced = isSliced;
       this.account = account;
     }
 
@@ -121,6 +127,12 @@ public final class CpuScheduler {
     return SHARED;
   }
 
+  /** Returns a rank by which small work goes first, and large work after a bounded wait. */
+  public static long computeAgingRank(long arrivalNanos, long sizeNanos) {
+    return arrivalNanos
+        + (long) (CpuPolicy.AGING_HALF_LIFE_NANOS * DoubleMath.log2((double) sizeNanos));
+  }
+
   public int getCoreCount() {
     return coreCount;
   }
@@ -142,6 +154,11 @@ public final class CpuScheduler {
   /** Returns whether the statement of {@code account} is known to need much CPU time. */
   public boolean isLongRequest(ResourceAccount account) {
     return queue.computeLevel(account) >= CpuPolicy.LONG_LEVEL;
+  }
+
+  /** Returns whether the statement of {@code account} is small enough to be expected at once. */
+  public boolean isInteractive(ResourceAccount account) {
+    return queue.computeLevel(account) < CpuPolicy.FIRST_AGING_LEVEL;
   }
 
   /**
@@ -174,7 +191,7 @@ public final class CpuScheduler {
     if (CURRENT.isBound()) {
       return work.get();
     }
-    Runner runner = new Runner(account);
+    Runner runner = new Runner(account, false);
     runner.attachCurrentThread();
     synchronized (this) {
       addRunner(runner);
@@ -244,7 +261,7 @@ public final class CpuScheduler {
       Runner runner = CURRENT.get();
       synchronized (runner.getScheduler()) {
         if (runner.state == State.DETACHED) {
-          runner.getScheduler().assignCore(runner);
+          runner.getScheduler().resumeRunner(runner);
         }
       }
     }
@@ -313,7 +330,7 @@ public final class CpuScheduler {
         yield () -> LockSupport.unpark(runner.thread);
       }
       case WaitingTask(Task task) -> {
-        Runner runner = new Runner(task.getAccount());
+        Runner runner = new Runner(task.getAccount(), true);
         addRunner(runner);
         assignCore(runner, entry.level());
         yield () -> startWorker(runner, task);
@@ -367,8 +384,15 @@ public final class CpuScheduler {
     }
   }
 
-  private void assignCore(Runner runner) {
+  /**
+   * Gives a core to a thread that runs without a turn. That of a long statement must queue at its
+   * next check, or it would never do so if it blocks in every tick, as for the pages of an
+   * exchange.
+   */
+  private void resumeRunner(Runner runner) {
     assignCore(runner, queue.computeLevel(runner.account));
+    runner.isPreempted =
+        !runner.isSliced && runner.level >= CpuPolicy.LONG_LEVEL && runningCount > coreCount;
   }
 
   private void assignCore(Runner runner, int level) {
@@ -471,7 +495,7 @@ public final class CpuScheduler {
       return false;
     }
     if (runner.state == State.DETACHED) {
-      assignCore(runner);
+      resumeRunner(runner);
       return true;
     }
     chargeRunner(runner, nowNanos);

@@ -2,7 +2,6 @@ package dev.skipline.core.task;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.math.DoubleMath;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -88,8 +87,7 @@ final class RunQueue<T> {
     long remainingNanos = estimateRemainingNanos(account);
     return level < CpuPolicy.FIRST_AGING_LEVEL
         ? remainingNanos
-        : account.getCreatedNanos()
-            + (long) (CpuPolicy.AGING_HALF_LIFE_NANOS * DoubleMath.log2((double) remainingNanos));
+        : CpuScheduler.computeAgingRank(account.getCreatedNanos(), remainingNanos);
   }
 
   /** Moves the entries that have waited too long for a level without aging. */

@@ -95,6 +95,32 @@ class CpuSchedulerTest {
   }
 
   @Test
+  void longThreadThatWaitsOftenQueuesBeforeItUsesATakenCore() {
+    CompletableFuture<Boolean> hasStarted = new CompletableFuture<>();
+    submitSlice(
+        0,
+        () -> {
+          hasStarted.complete(true);
+          spinWithChecks();
+        });
+    assertThat(hasStarted).succeedsWithin(TIMEOUT);
+    ResourceAccount account = createAccount(WorkloadGroup.DEFAULT, ONE_SECOND);
+    scheduler.<Boolean>callScheduled(
+        account,
+        () ->
+            new Cancellation()
+                .callBound(() -> {
+                  for (int page = 0; page < 10; page++) {
+                    CpuScheduler.beginWait();
+                    CpuScheduler.endWait();
+                    Cancellation.checkCurrent();
+                  }
+                  return true;
+                }));
+    assertThat(account.getCpuWait().getNanos()).isPositive();
+  }
+
+  @Test
   void groupsShareByWeightWhateverTheirRequestCounts() throws InterruptedException {
     List<ResourceAccount> crowd = new ArrayList<>();
     for (int index = 0; index < 20; index++) {

@@ -57,7 +57,7 @@ public final class ScanExecutor implements AutoCloseable {
       Function<FileId, Segment> segments) {
     // Long statements are refused first, so that they cannot lock out lookups.
     int limit =
-        scheduler.isLongRequest(options.account()) ? getMaxLongRequestCount() : maxRequestCount;
+        scheduler.isInteractive(options.account()) ? maxRequestCount : getMaxLongRequestCount();
     if (activeJobs.size() - coldJobCount.get() >= limit) {
       return CompletableFuture.failedFuture(
           SqlException.of(

@@ -58,6 +58,14 @@ final class ExchangeTasks {
 
   static final int REGULAR_SLOT_COUNT = MAX_TASK_COUNT + 1;
   static final int PREEMPTIBLE_SLOT_COUNT = Math.ceilDiv(MAX_TASK_COUNT, 2);
+
+  /** The tasks of interactive statements have little state, and mostly wait for pages. */
+  static final int RESERVED_SLOT_COUNT =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / (2 * HEAP_BYTES_PER_THREAD),
+          0,
+          4 * Runtime.getRuntime().availableProcessors());
+
   private static final int MIN_CHUNKS_PER_THREAD = 16;
   private static final int MIN_RANGES_PER_THREAD = 2;
 
@@ -66,7 +74,7 @@ final class ExchangeTasks {
   private final SpillSpace spillSpace;
 
   private final FragmentScheduler scheduler =
-      new FragmentScheduler(REGULAR_SLOT_COUNT, PREEMPTIBLE_SLOT_COUNT);
+      new FragmentScheduler(REGULAR_SLOT_COUNT, PREEMPTIBLE_SLOT_COUNT, RESERVED_SLOT_COUNT);
 
   /** A scan may take minutes, so its first thread waits for no other, and no task waits for it. */
   private final Semaphore extraScanThreads = new Semaphore(MAX_THREAD_COUNT - 1);

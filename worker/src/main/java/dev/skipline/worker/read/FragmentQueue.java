@@ -2,6 +2,7 @@ package dev.skipline.worker.read;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.task.FairQueue;
 import dev.skipline.core.task.WorkloadGroup;
 import java.util.ArrayList;
@@ -13,7 +14,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +26,14 @@ import org.jspecify.annotations.Nullable;
  * and passes the time. See journal/bugs/K20-long-join-blocks-exchange.md.
  *
  * <p>A task keeps a <i>regular slot</i> until it ends. Workload groups share these by weight, and a
- * group's tasks get them in arrival order, so no task starves.
+ * group's tasks get them by service and age, so small statements go first and no task starves.
  *
  * <p>While it waits for one, a task may run in a <i>preemptible slot</i> if its statement has had
  * far less service than one that holds a slot. It loses that slot, and its progress, to a statement
  * with far less service per weight. A short statement thus never waits for the end of a long task.
+ *
+ * <p>Further preemptible slots are <i>reserved</i> for interactive statements. Tasks that prove
+ * larger keep at most half of these.
  */
 final class FragmentQueue {
   /** A new statement counts as having had this service, and no shorter attempt is preempted. */
@@ -80,12 +87,17 @@ final class FragmentQueue {
   static final class Ticket {
     private final Statement statement;
     private final long sequence;
+    private final long rankNanos;
+    private final BooleanSupplier isInteractive;
     private volatile Attempt attempt = new Attempt();
     private long startNanos;
     private long lostNanos;
     private long backoffEndNanos;
 
-    private Ticket(Statement statement, long sequence, long nowNanos) {
+    private Ticket(
+        Statement statement, long sequence, BooleanSupplier isInteractive, long nowNanos) {
+      this.isInteractive = isInteractive;
+      rankNanos = CpuScheduler.computeAgingRank(nowNanos, statement.serviceNanos);
       this.statement = statement;
       this.sequence = sequence;
       backoffEndNanos = nowNanos;
@@ -98,6 +110,7 @@ final class FragmentQueue {
 
   private final int regularSlotCount;
   private final int preemptibleSlotCount;
+  private final int reservedSlotCount;
   private final Map<Long, Statement> statements = new HashMap<>();
   private final List<Ticket> regularHolders = new ArrayList<>();
   private final List<Ticket> preemptibleHolders = new ArrayList<>();
@@ -105,22 +118,30 @@ final class FragmentQueue {
 
   /** The waiters and the holders of preemptible slots. */
   private final FairQueue<Ticket> regularCandidates =
-      new FairQueue<>(Comparator.comparingLong(ticket -> ticket.sequence));
+      new FairQueue<>(
+          Comparator.<Ticket>comparingLong(ticket -> ticket.rankNanos)
+              .thenComparingLong(ticket -> ticket.sequence));
 
   private long nextSequence;
   private long chargedUntilNanos;
 
-  FragmentQueue(int regularSlotCount, int preemptibleSlotCount) {
+  FragmentQueue(int regularSlotCount, int preemptibleSlotCount, int reservedSlotCount) {
+    this.reservedSlotCount = reservedSlotCount;
     this.regularSlotCount = regularSlotCount;
     this.preemptibleSlotCount = preemptibleSlotCount;
   }
 
   /** {@code sizeNanos} is the least service of its statement, which covers the earlier stages. */
-  Ticket addTicket(long queryId, WorkloadGroup group, long sizeNanos, long nowNanos) {
+  Ticket addTicket(
+      long queryId,
+      WorkloadGroup group,
+      long sizeNanos,
+      BooleanSupplier isInteractive,
+      long nowNanos) {
     Statement statement = statements.computeIfAbsent(queryId, _ -> new Statement(queryId, group));
     statement.ticketCount++;
     statement.serviceNanos = Math.max(statement.serviceNanos, sizeNanos);
-    Ticket ticket = new Ticket(statement, nextSequence++, nowNanos);
+    Ticket ticket = new Ticket(statement, nextSequence++, isInteractive, nowNanos);
     waiters.add(ticket);
     regularCandidates.add(statement.group, ticket);
     assignSlots(nowNanos);
@@ -164,14 +185,37 @@ final class FragmentQueue {
       preemptibleHolders.remove(next);
       startTicket(next, regularHolders, nowNanos);
     }
-    while (preemptibleHolders.size() < preemptibleSlotCount) {
-      Ticket next = findNextWaiter(this::overtakesAnyHolder, nowNanos);
+    preemptExcessHolders();
+    while (preemptibleHolders.size() < preemptibleSlotCount + reservedSlotCount) {
+      boolean hasUnreservedSlot = streamLargeHolders().count() < preemptibleSlotCount;
+      Ticket next =
+          findNextWaiter(
+              ticket ->
+                  mayUseReservedSlot(ticket)
+                      || (hasUnreservedSlot && overtakesAnyHolder(ticket.statement)),
+              nowNanos);
       if (next == null) {
-        return;
+        break;
       }
       startTicket(next, preemptibleHolders, nowNanos);
     }
     preemptHolder(nowNanos);
+  }
+
+  private boolean mayUseReservedSlot(Ticket ticket) {
+    return reservedSlotCount > 0 && ticket.isInteractive.getAsBoolean();
+  }
+
+  /** Returns the holders of preemptible slots that are not interactive, the oldest first. */
+  private Stream<Ticket> streamLargeHolders() {
+    return preemptibleHolders.stream().filter(holder -> !mayUseReservedSlot(holder));
+  }
+
+  /** Keeps half of the reserved slots for interactive statements. The newest tasks lose least. */
+  private void preemptExcessHolders() {
+    streamLargeHolders()
+        .skip(preemptibleSlotCount + reservedSlotCount / 2)
+        .forEach(holder -> holder.attempt.preemption.complete(true));
   }
 
   private void startTicket(Ticket ticket, List<Ticket> holders, long nowNanos) {
@@ -206,10 +250,9 @@ final class FragmentQueue {
   /**
    * Returns the waiter of the group with the fewest slots per weight that has had least service.
    */
-  private @Nullable Ticket findNextWaiter(Predicate<Statement> isEligible, long nowNanos) {
+  private @Nullable Ticket findNextWaiter(Predicate<Ticket> isEligible, long nowNanos) {
     return waiters.stream()
-        .filter(
-            ticket -> nowNanos - ticket.backoffEndNanos >= 0 && isEligible.test(ticket.statement))
+        .filter(ticket -> nowNanos - ticket.backoffEndNanos >= 0 && isEligible.test(ticket))
         .min(
             Comparator.<Ticket>comparingDouble(ticket -> computeNextShare(ticket.statement.group))
                 .thenComparingDouble(ticket -> ticket.statement.getWeightedService())
@@ -229,9 +272,22 @@ final class FragmentQueue {
     if (preemptibleHolders.stream().anyMatch(holder -> holder.attempt.preemption.isDone())) {
       return;
     }
+    boolean isFull = preemptibleHolders.size() == preemptibleSlotCount + reservedSlotCount;
+    boolean freesUnreservedSlot = streamLargeHolders().count() == preemptibleSlotCount;
+    // Only a waiter that could take the holder's slot preempts it.
+    BiPredicate<Ticket, Ticket> canReplace =
+        (waiter, holder) ->
+            mayUseReservedSlot(waiter)
+                ? isFull
+                : freesUnreservedSlot && !mayUseReservedSlot(holder);
     preemptibleHolders.stream()
         .filter(holder ->
-            findNextWaiter(waiter -> mayPreempt(waiter, holder, nowNanos), nowNanos) != null)
+            findNextWaiter(
+                    waiter ->
+                        mayPreempt(waiter.statement, holder, nowNanos)
+                            && canReplace.test(waiter, holder),
+                    nowNanos)
+                != null)
         .max(
             Comparator.<Ticket>comparingDouble(holder -> holder.statement.getWeightedService())
                 .thenComparingLong(holder -> holder.startNanos - nowNanos))

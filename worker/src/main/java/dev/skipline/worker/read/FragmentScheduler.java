@@ -4,6 +4,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.task.WaitTimer;
 import dev.skipline.rpc.NodeTask;
@@ -23,8 +24,8 @@ final class FragmentScheduler {
   private final FragmentQueue queue;
   private long pollNanos = System.nanoTime();
 
-  FragmentScheduler(int regularSlotCount, int preemptibleSlotCount) {
-    queue = new FragmentQueue(regularSlotCount, preemptibleSlotCount);
+  FragmentScheduler(int regularSlotCount, int preemptibleSlotCount, int reservedSlotCount) {
+    queue = new FragmentQueue(regularSlotCount, preemptibleSlotCount, reservedSlotCount);
   }
 
   /**
@@ -39,6 +40,7 @@ final class FragmentScheduler {
               task.getQueryId(),
               task.getAccount().getGroup(),
               task.getAccount().getSizeNanos(),
+              () -> CpuScheduler.getShared().isInteractive(task.getAccount()),
               System.nanoTime());
     }
     try {

@@ -156,7 +156,9 @@ class ExchangeTasksTest {
   void shortTaskEndsWhileLongTasksHoldEverySlotAndThePreemptedTaskRunsAgain() throws Exception {
     List<CompletableFuture<Reply>> longReplies = new ArrayList<>();
     longReplies.addAll(startLongStatement("alice", ExchangeTasks.REGULAR_SLOT_COUNT));
-    longReplies.addAll(startLongStatement("bob", ExchangeTasks.PREEMPTIBLE_SLOT_COUNT));
+    longReplies.addAll(
+        startLongStatement(
+            "bob", ExchangeTasks.PREEMPTIBLE_SLOT_COUNT + ExchangeTasks.RESERVED_SLOT_COUNT));
 
     CompletableFuture<Reply> shortReply =
         sendTask(

@@ -7,6 +7,8 @@ import dev.skipline.worker.read.FragmentQueue.Ticket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,13 +20,13 @@ class FragmentQueueTest {
   private static final WorkloadGroup BOB = WorkloadGroup.ofUser("bob");
   private static final WorkloadGroup DASHBOARDS = new WorkloadGroup("dashboards", 10_000, 100);
 
-  private final FragmentQueue queue = new FragmentQueue(3, 1);
+  private FragmentQueue queue = new FragmentQueue(3, 1, 0);
   private long nowNanos;
   private long nextQueryId;
 
   private List<Ticket> addStatement(WorkloadGroup group, int taskCount) {
     long queryId = nextQueryId++;
-    return Stream.generate(() -> queue.addTicket(queryId, group, 0, nowNanos))
+    return Stream.generate(() -> queue.addTicket(queryId, group, 0, () -> false, nowNanos))
         .limit(taskCount)
         .toList();
   }
@@ -105,6 +107,43 @@ class FragmentQueueTest {
     advanceClock(5 * SECOND);
     assertThat(isRunning(addTask(DASHBOARDS))).isTrue();
     assertThat(isPreempted(promoted)).isFalse();
+  }
+
+  private Ticket addSizedTask(long sizeNanos, BooleanSupplier isInteractive) {
+    return queue.addTicket(nextQueryId++, ALICE, sizeNanos, isInteractive, nowNanos);
+  }
+
+  @Test
+  void interactiveTaskStartsAtOnceHoweverManyLongOnesRunOrWait() {
+    queue = new FragmentQueue(3, 1, 4);
+    addStatement(ALICE, 3);
+    advanceClock(60 * SECOND);
+    assertThat(addStatement(ALICE, 50)).filteredOn(FragmentQueueTest::isRunning).hasSize(1);
+    AtomicBoolean looksInteractive = new AtomicBoolean(true);
+    List<Ticket> unknown =
+        Stream.generate(() -> addSizedTask(0, looksInteractive::get)).limit(4).toList();
+    assertThat(unknown).allMatch(FragmentQueueTest::isRunning);
+
+    looksInteractive.set(false);
+    advanceClock(1);
+    assertThat(unknown).filteredOn(FragmentQueueTest::isPreempted).isEqualTo(unknown.subList(2, 4));
+    unknown.subList(2, 4).forEach(ticket -> queue.restartTicket(ticket, nowNanos));
+    advanceClock(SECOND / 100);
+    assertThat(isRunning(addSizedTask(0, () -> true))).isTrue();
+  }
+
+  @Test
+  void regularSlotGoesToTheSmallerStatementUnlessTheLargerHasWaitedLong() {
+    queue = new FragmentQueue(1, 0, 0);
+    Ticket holder = addTask(ALICE);
+    Ticket large = addSizedTask(4 * SECOND, () -> false);
+    Ticket small = addSizedTask(SECOND, () -> false);
+    queue.removeTicket(holder, nowNanos);
+    assertThat(isRunning(small)).isTrue();
+    advanceClock(10 * SECOND);
+    addSizedTask(SECOND, () -> false);
+    queue.removeTicket(small, nowNanos);
+    assertThat(isRunning(large)).isTrue();
   }
 
   /** A task of the simulation, which loses its progress at each preemption. */
