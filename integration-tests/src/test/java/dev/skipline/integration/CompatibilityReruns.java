@@ -47,7 +47,7 @@ final class CompatibilityReruns {
     assertRefused(runLoad(cluster, "timed", renamed, later));
     assertRefused(runLoad(cluster, "timed", "--per-file", renamed));
     assertRefused(runLoad(cluster, "untimed", renamed));
-    for (String name : List.of("single.csv.gz", "other.csv.gz")) {
+    for (String name : List.of("single.csv.gz", "other.csv.gz", "SINGLE.CSV.GZ", "single.dat")) {
       Path compressed = directory.resolve(name);
       try (var output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
         Files.copy(single, output);

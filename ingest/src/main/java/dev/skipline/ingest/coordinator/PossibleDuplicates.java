@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * nor that it is not. The load's row count, days and time range can only rule a file out.
  */
 final class PossibleDuplicates {
-  private static final Pattern COMPRESSION_SUFFIX = Pattern.compile("\\.(gz|zstd?|xz|bz2)$");
+  private static final Pattern COMPRESSION_SUFFIX = Pattern.compile("(?i)\\.(gz|zstd?|xz|bz2)$");
 
   private PossibleDuplicates() {}
 
@@ -57,7 +58,18 @@ final class PossibleDuplicates {
     return coversTimes(origin, extent, schema)
         && (origin.fileCount() > 1
             || (extent.rowCount() == load.rowCount()
-                && mayBeSameFile(file.name(), origin.listFileNames().getFirst())));
+                && (mayBeSameFile(file.name(), origin.listFileNames().getFirst())
+                    || decompressesToLoad(file, load))));
+  }
+
+  /**
+   * Whether {@code file}, under any name, is a compressed copy of the only file of {@code load}.
+   */
+  private static boolean decompressesToLoad(FileDigest file, LoadRecord load) {
+    String entry = file.entry();
+    return entry != null
+        && entry.equals(
+            LoadedFiles.formatEntry(entry, LoadDigests.computeContentDigest(load.digest())));
   }
 
   /** The digest of a single file has ruled out equal bytes, but not another compression. */

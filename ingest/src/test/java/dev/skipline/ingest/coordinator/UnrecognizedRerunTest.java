@@ -46,6 +46,13 @@ class UnrecognizedRerunTest {
         .isFalse();
   }
 
+  @Test
+  void renamedFileThatWasCompressedWithoutSuffixIsLoaded() {
+    FileDigest rerun = createFile("b.csv", "bytes", DEFAULTS, 0);
+    assertThat(isRecognized(createFile("A.CSV.GZ", "gzip", DEFAULTS, 0), rerun)).isTrue();
+    assertThat(isRecognized(createFile("a.dat", "gzip", DEFAULTS, 0), rerun)).as(FIXED).isFalse();
+  }
+
   /** Both brokers have checked the state before the first commit. */
   @Test
   void concurrentLoadsThatShareOneFileBothCommit() {
