@@ -114,3 +114,8 @@ The result is far from twice the limit.
 3. **Nothing routes around a slow broker.** Clients choose it, and its RPC threads compete with its statements.
 4. **Overload still refuses short queries:** 30% in the first 30 s at 600 queries/s, and 7% in the last 10. A statement's cost is known only after it has been spent.
 5. **Drill-down** names towers, hosts and handset models, for which no rollup is small. [The replay](rollup-selection.md) found no setting that removes over 39% of the templates' CPU on the half slice.
+
+## The half slice with keyed groupings
+
+The question: keyed groupings were merged after the last half-slice run, and their index was never built on 300 nodes. With 16M subscribers on 30 nodes, do they remove
+the aggregates of per-subscriber aggregates, and what then keeps the blend from 600 queries/s?
