@@ -84,6 +84,12 @@ had reused or copied again, and a paused `verify --delete-damaged` could delete 
 Only its writer deletes a list, and not after a failed deletion, which may still arrive. Deleting a list whose files are gone was rejected: a late upload could
 bring one back. The price is one leftover object per crashed `expire`, and a second copy of a file until no backup names it. An `expire` during which a backup begins now deletes no files, and says so.
 
+## A catalog without a summary
+
+A `create` that was expired during a pause, and died between writing its catalog and deleting it again, was listed as complete (N303). A completion record would
+change the format, and its loss would make `expire` delete an intact backup. Such a backup has no summary, so `list`, `restore` and `verify` check the files of those
+that lack one, and call it `damaged`. `expire` still treats it as complete, and never lets it displace another.
+
 ## Imported IDs
 
 A backup whose source ran `--accept-data-loss` has IDs of a later *generation*. Its restore moved the target's IDs there, but not its position, from which a lossy restore

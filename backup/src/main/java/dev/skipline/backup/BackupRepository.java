@@ -66,7 +66,9 @@ public final class BackupRepository {
   public enum State {
     COMPLETE,
     RUNNING,
-    INTERRUPTED
+    INTERRUPTED,
+    /** See {@link BackupRepository#listCheckedBackups}. */
+    DAMAGED
   }
 
   /**
@@ -143,8 +145,34 @@ public final class BackupRepository {
     return store;
   }
 
-  /** Returns all backups, oldest first. */
-  public List<Listing> listBackups() throws IOException {
+  /**
+   * Returns all backups, oldest first. A catalog without a summary may come from a command that was
+   * expired while it ran and then died, so it is complete only if it has all of its files.
+   */
+  public List<Listing> listCheckedBackups() throws IOException {
+    List<Listing> listings = new ArrayList<>();
+    for (Listing backup : listBackups()) {
+      boolean isDamaged =
+          backup.state == State.COMPLETE && !hasSummary(backup.name) && !hasAllFiles(backup.name);
+      listings.add(isDamaged ? new Listing(backup.name, State.DAMAGED, backup.summary) : backup);
+    }
+    return listings;
+  }
+
+  /** An expiration that writes its {@link DeletionList} after this check sees the catalog. */
+  private boolean hasAllFiles(String name) throws IOException {
+    BackupContents contents;
+    try {
+      contents = readContents(name);
+    } catch (NoSuchFileException | SqlException _) {
+      return false;
+    }
+    return Set.copyOf(listReusableFiles(contents.summary().incarnationId()))
+        .containsAll(contents.files());
+  }
+
+  /** Like {@link #listCheckedBackups}, but every backup with a catalog counts as complete. */
+  List<Listing> listBackups() throws IOException {
     return listBackups(Instant.now());
   }
 
@@ -178,10 +206,10 @@ public final class BackupRepository {
     return listings;
   }
 
-  /** Returns the complete backup {@code name}, or the newest complete one if that is null. */
+  /** Returns the backup {@code name} if it has a catalog, or for null the newest complete one. */
   public Listing selectBackup(@Nullable String name) throws IOException {
     List<Listing> matches =
-        listBackups().stream()
+        listCheckedBackups().stream()
             .filter(
                 backup -> name == null ? backup.state == State.COMPLETE : backup.name.equals(name))
             .toList();
@@ -190,7 +218,7 @@ public final class BackupRepository {
         "the location has no %s",
         name == null ? "complete backup" : "backup " + name);
     checkArgument(
-        matches.getLast().state == State.COMPLETE,
+        matches.getLast().state == State.COMPLETE || matches.getLast().state == State.DAMAGED,
         "backup %s is incomplete: it is running or was interrupted",
         name);
     return matches.getLast();
@@ -237,7 +265,7 @@ public final class BackupRepository {
     return listFileKeys(incarnationId, DeletionList.readFileKeys(store));
   }
 
-  /** Returns the files that a backup need not copy. It must have written its summary. */
+  /** Returns the files that no expiration may delete. The caller's summary or catalog must exist. */
   List<LocalFile> listReusableFiles(String incarnationId) throws IOException {
     Set<String> deletionKeys = DeletionList.readFileKeys(store);
     Map<LocalFile, String> keys = listFileKeys(incarnationId, deletionKeys);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.backup.BackupRepository.Listing;
+import dev.skipline.backup.BackupRepository.State;
 import dev.skipline.backup.InterleavedStore.Action;
 import dev.skipline.backup.store.DirectoryStore;
 import dev.skipline.backup.store.ObjectStore;
@@ -135,13 +136,21 @@ class RepositoryRaceTest {
       assertThatThrownBy(() -> backup.publishCatalog(SNAPSHOT, List.of(storeFile(2))))
           .hasMessageContaining("timeout");
     }
-    assertThat(openRepository().selectBackup(null).name())
-        .as("N303 no longer fails: expect backup 10, and remove its known issue in README.md")
-        .isEqualTo(getName(20));
+    assertThat(openRepository().selectBackup(null).name()).isEqualTo(getName(10));
+    assertThat(openRepository().selectBackup(getName(20)).state()).isEqualTo(State.DAMAGED);
     assertThat(verifyBackup(20)).hasSize(1);
     assertThatThrownBy(() -> expireBackups(openRepository()))
         .hasMessageContaining("was expired while it ran");
     assertThat(verifyBackup(10)).isEmpty();
+  }
+
+  @Test
+  void backupWithoutASummaryIsCompleteWhileNoneOfItsFilesMayBeDeleted() throws Exception {
+    createBackup(20, 2);
+    store.deleteObject(BackupRepository.getSummaryKey(getName(20)));
+    assertThat(openRepository().selectBackup(null).name()).isEqualTo(getName(20));
+    DeletionList.writeList(store, List.of(requireNonNull(firstKeysByIndex.get(2))));
+    assertThat(openRepository().selectBackup(null).name()).isEqualTo(getName(10));
   }
 
   @Test

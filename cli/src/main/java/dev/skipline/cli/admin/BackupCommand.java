@@ -127,7 +127,7 @@ public final class BackupCommand {
   @Command(name = "list", description = "Lists the backups, oldest first.")
   void listBackups(@Mixin Location location) throws IOException {
     try (ObjectStore store = location.parseSource().openStore()) {
-      List<Listing> backups = new BackupRepository(store).listBackups();
+      List<Listing> backups = new BackupRepository(store).listCheckedBackups();
       printRow("NAME", "STATE", "VERSION", "TABLES", "ROWS", "FILES", "BYTES");
       for (Listing backup : backups) {
         BackupSummary summary = backup.summary();
