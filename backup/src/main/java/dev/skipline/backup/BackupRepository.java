@@ -265,7 +265,9 @@ public final class BackupRepository {
     return listFileKeys(incarnationId, DeletionList.readFileKeys(store));
   }
 
-  /** Returns the files that no expiration may delete. The caller's summary or catalog must exist. */
+  /**
+   * Returns the files that no expiration may delete. The caller's summary or catalog must exist.
+   */
   List<LocalFile> listReusableFiles(String incarnationId) throws IOException {
     Set<String> deletionKeys = DeletionList.readFileKeys(store);
     Map<LocalFile, String> keys = listFileKeys(incarnationId, deletionKeys);

@@ -47,10 +47,18 @@ final class DemoCommand implements Callable<Integer> {
       description = "The PostgreSQL port; 0 selects a free one.")
   private int port;
 
+  @Option(
+      names = "--first-node-port",
+      paramLabel = "P",
+      description = "Each node uses three free ports from P upward. Default: a random port.")
+  private int firstNodePort;
+
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     System.out.println("Starting a cluster in " + directory + "...");
-    LocalCluster cluster = LocalCluster.configure(directory, ClusterOptions.of(0, 0, port));
+    LocalCluster cluster =
+        LocalCluster.configure(
+            directory, new ClusterOptions(0, 0, port, firstNodePort, List.of(), List.of()));
     cluster.start();
     ConnectionUrl url = ConnectionUrl.parse(cluster.getUrl());
     LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);

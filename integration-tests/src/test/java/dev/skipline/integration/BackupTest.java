@@ -261,7 +261,9 @@ class BackupTest {
       FutureTask<CommandResult> create =
           new FutureTask<>(() -> s3.runSkipline(addTarget(cluster, "backup", "create", location)));
       Thread.startVirtualThread(create);
-      await().atMost(TIMEOUT).until(() -> !new BackupRepository(store).listCheckedBackups().isEmpty());
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> !new BackupRepository(store).listCheckedBackups().isEmpty());
       var selection = new ExpirationJob.Selection(List.of(), 1, null);
       assertThatThrownBy(() -> ExpirationJob.expireBackups(new BackupRepository(store), selection))
           .hasMessageContaining("is running");

@@ -141,6 +141,7 @@ public final class SqlParser {
           case "move" -> () -> new CursorParser(tokens, queries).parseFetch(true);
           case "close" -> new CursorParser(tokens, queries)::parseClose;
           case "lock" -> this::parseLock;
+          case "refresh" -> this::parseRefresh;
           case "unlisten" -> this::parseUnlisten;
           case "discard" -> this::parseDiscard;
           case "prepare" -> this::parsePrepare;
@@ -162,7 +163,6 @@ public final class SqlParser {
               "listen",
               "load",
               "notify",
-              "refresh",
               "reindex",
               "security",
               "vacuum" ->
@@ -295,6 +295,19 @@ public final class SqlParser {
     }
     tokens.accept("nowait");
     return new SqlStatement.NoOperation("LOCK TABLE");
+  }
+
+  /** A materialized view always reflects its table. */
+  private SqlStatement parseRefresh() {
+    tokens.expect("materialized");
+    tokens.expect("view");
+    tokens.accept("concurrently");
+    var _ = tokens.readRelationName();
+    if (tokens.accept("with", "no", "data")) {
+      throw SqlErrors.createUnsupportedError("REFRESH MATERIALIZED VIEW ... WITH NO DATA");
+    }
+    tokens.accept("with", "data");
+    return new SqlStatement.NoOperation("REFRESH MATERIALIZED VIEW");
   }
 
   private SqlStatement parseUnlisten() {

@@ -44,7 +44,8 @@ public final class ClusterCommand {
     @Option(
         names = "--first-node-port",
         paramLabel = "P",
-        description = "Each node uses three free ports from P upward. Default: a random port.")
+        description =
+            "Each node uses three free ports from P upward. Default: that of the existing nodes, or a random port.")
     int firstNodePort;
 
     @Option(

@@ -29,10 +29,6 @@ public record ClusterOptions(
     checkRange("the first node port", firstNodePort, MAX_PORT);
   }
 
-  public static ClusterOptions of(int storageNodeCount, int brokerCount, int sqlPort) {
-    return new ClusterOptions(storageNodeCount, brokerCount, sqlPort, 0, List.of(), List.of());
-  }
-
   private static void checkRange(String name, int value, int maximum) {
     if (value < 0 || value > maximum) {
       throw new IllegalArgumentException(

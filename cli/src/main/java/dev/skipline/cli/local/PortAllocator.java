@@ -17,10 +17,18 @@ final class PortAllocator {
   private final Set<Integer> assignedPorts = new HashSet<>();
   private final int firstPort;
 
-  /** With a {@code firstPort} of 0, starts at random below the kernel's ephemeral range. */
+  /**
+   * With a {@code firstPort} of 0, starts at the lowest port of {@code nodes}, or at random below
+   * the kernel's ephemeral range.
+   */
   PortAllocator(int firstPort, List<LocalNode> nodes) {
     this.firstPort =
-        firstPort != 0 ? firstPort : ThreadLocalRandom.current().nextInt(21_000, 31_000);
+        firstPort != 0
+            ? firstPort
+            : nodes.stream()
+                .mapToInt(LocalNode::rpcPort)
+                .min()
+                .orElseGet(() -> ThreadLocalRandom.current().nextInt(21_000, 31_000));
     for (LocalNode node : nodes) {
       IntStream.range(0, PORTS_PER_NODE).forEach(offset -> reservePort(node.rpcPort() + offset));
       reservePort(node.sqlPort());

@@ -3,10 +3,24 @@ package dev.skipline.cli.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterLayoutTest {
+  @Test
+  void addedNodesFollowTheFirstNodePort() throws Exception {
+    var options = new ClusterOptions(1, 1, 0, 15_000, List.of(), List.of());
+    ClusterLayout layout =
+        ClusterLayout.EMPTY
+            .applyOptions(options, _ -> false)
+            .applyOptions(new ClusterOptions(2, 1, 0, 0, List.of(), List.of()), _ -> false);
+    assertThat(layout.nodes())
+        .hasSize(6)
+        .allSatisfy(node -> assertThat(node.rpcPort()).isBetween(15_000, 20_000));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

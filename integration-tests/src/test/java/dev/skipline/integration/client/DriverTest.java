@@ -13,6 +13,7 @@ import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGResultSetMetaData;
 
 /** Further drivers and tools, and the cursors, repeatable reads and catalogs that they need. */
@@ -85,6 +86,29 @@ class DriverTest {
                     + table
                     + "'"))
         .containsExactly(expectedColumn);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--no-owner", "--inserts"})
+  void restoresDumpWithRows(String option) throws Exception {
+    TestCluster cluster = SharedCluster.getCluster();
+    cluster.executeSql("CREATE TABLE copied (at timestamptz, note text, ratio float8)");
+    cluster.executeSql(
+        "INSERT INTO copied VALUES ('2027-01-02 03:04:05.6+01', E'a\\tb\\n\\\\.', 0.1), (NULL, '', 'NaN')");
+    cluster.executeSql(
+        "CREATE MATERIALIZED VIEW copied_notes AS SELECT note, count(*) FROM copied GROUP BY 1");
+    String query = "SELECT concat_ws('|', at, note, ratio) FROM copied ORDER BY at";
+    var expectedRows = cluster.queryRows(query);
+    String dump =
+        CommandResult.run("pg_dump", option, "--table=copied*", cluster.getUrl()).assertSuccess();
+    cluster.executeSql("DROP TABLE copied CASCADE");
+
+    CommandResult.run(new ProcessBuilder("psql", "-v", "ON_ERROR_STOP=1", cluster.getUrl()), dump)
+        .assertSuccess();
+
+    assertThat(cluster.queryRows(query)).hasSize(2).isEqualTo(expectedRows);
+    assertThat(cluster.queryRows("SELECT count(*) FROM copied_notes")).containsExactly("2");
+    cluster.executeSql("DROP TABLE copied CASCADE");
   }
 
   /** pg_dump writes a random key into each dump. */

@@ -2,7 +2,6 @@ package dev.skipline.integration.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.integration.CommandResult;
 import dev.skipline.integration.ExpectedFailure;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -36,14 +35,6 @@ class RefusedStatementTest {
     assertResult(
         "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY id * interval '1 minute') FROM numbers WHERE id < 2",
         "00:00:30");
-  }
-
-  @Test
-  @ExpectedFailure("K34")
-  void dumpsTheRowsOfATable() throws Exception {
-    CommandResult dump =
-        CommandResult.run("pg_dump", "--table=numbers", SharedCluster.getCluster().getUrl());
-    assertThat(dump.assertSuccess()).contains("7\t7\trow 7\n");
   }
 
   private static void assertResult(String sql, String expectedRow) throws Exception {
