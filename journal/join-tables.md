@@ -42,3 +42,12 @@ text column, so `handset_model` was assumed to have a million, and its join to 3
 0.3% of the rows. The fact table thus became a build input. `ForeignKeys` now limits such a count to the
 rows of the table that the column is joined to. A short list of selected keys is then overestimated,
 which keeps the fact table streamed; a dense integer range 32 times that list's size is still trusted.
+
+## A fact table read as the small input
+
+On the half slice, a day of one region joined to 16M subscribers took 1.2 s on the idle cluster, 750 storage CPU ms and 200 on the broker, and a median of 3 to 7 s under
+traffic. Its 4M call records were read ahead through the broker, and their 3M keys sent to every node. The same join over a week looked its keys up and took 31 ms.
+The day was probably estimated at a few thousand rows: one sampled part without a value set makes a text column's count unknown, and small parts often lack one.
+
+- The sampled parts with most of the rows now decide the count.
+- A popular value of a column with many values is still underestimated. So if the other input can be looked up, reading ahead stops at 200,000 rows instead of 4M.

@@ -170,7 +170,7 @@ final class StageScheduler {
         () ->
             tryCollectRows(
                 new ExecutablePlan(stage.plan(), context),
-                Math.min(OptimizerPolicy.MAX_STAGE_ROWS, exchangePolicy.maxBroadcastRows()),
+                Math.min(stage.maxRowCount(), exchangePolicy.maxBroadcastRows()),
                 Math.min(
                     SpillPolicy.MAX_OPERATOR_BYTES,
                     query.getMemory().getLimitBytes() / STAGE_MEMORY_DIVISOR),

@@ -32,9 +32,10 @@ public record SynopsisStatistics(PartStorage storage, JoinInputs joinInputs, Que
   public ColumnStatistics describeColumn(Table table, int columnId) {
     PartSet parts = table.getParts(Projection.BASE_ID);
     ColumnStatistics unknown = TableStatistics.NONE.describeColumn(table, columnId);
+    List<Part> sampledParts = sampleParts(parts);
     List<PartSynopses> sample;
     try {
-      sample = storage.loadSynopses(sampleParts(parts), Set.of(columnId), context);
+      sample = storage.loadSynopses(sampledParts, Set.of(columnId), context);
     } catch (SqlException _) {
       // The query may not need the parts whose manifests are unreachable.
       context.checkCancellation();
@@ -43,10 +44,19 @@ public record SynopsisStatistics(PartStorage storage, JoinInputs joinInputs, Que
     double minimum = Double.POSITIVE_INFINITY;
     double maximum = Double.NEGATIVE_INFINITY;
     int valueCount = 0;
-    for (PartSynopses part : sample) {
-      Synopses synopses = part.getColumn(columnId).part();
+    // Small parts often have no value set, so the parts with most of the rows decide.
+    long countedRowSurplus = 0;
+    for (int index = 0; index < sample.size(); index++) {
+      long rowCount = sampledParts.get(index).rowCount();
+      Synopses synopses = sample.get(index).getColumn(columnId).part();
       Vector extremes = synopses.getExtremes(0);
-      valueCount = Math.max(valueCount, countValues(synopses, extremes));
+      int partValueCount = countValues(synopses, extremes);
+      if (partValueCount < Integer.MAX_VALUE) {
+        valueCount = Math.max(valueCount, partValueCount);
+        countedRowSurplus += rowCount;
+      } else {
+        countedRowSurplus -= rowCount;
+      }
       if (extremes != null
           && extremes.getValue(0) instanceof Number low
           && extremes.getValue(1) instanceof Number high) {
@@ -59,7 +69,7 @@ public record SynopsisStatistics(PartStorage storage, JoinInputs joinInputs, Que
         && table.schema().getColumn(columnId).type().getRepresentation() == Representation.LONG) {
       // A day's value set says nothing about other days of a date, which its range does.
       distinctCount = maximum - minimum + 1;
-    } else if (valueCount > 0 && valueCount < Integer.MAX_VALUE) {
+    } else if (valueCount > 0 && countedRowSurplus > 0) {
       distinctCount = valueCount;
     }
     return new ColumnStatistics(distinctCount, minimum, maximum)

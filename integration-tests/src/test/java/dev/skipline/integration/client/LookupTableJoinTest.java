@@ -22,13 +22,14 @@ class LookupTableJoinTest {
           CASE WHEN key % 7 > 0 THEN 'tier ' || key % 7 END AS tier, key % 300 AS branch
         FROM (SELECT id::bigint * 23 + step - 500 AS key FROM numbers, generate_series(0, 21) step) keys
         """);
-    // A part with one value must not make a column seem to have many values.
+    // A part too small for a value set must not make a column seem to have many values.
     cluster.executeSql(
-        "INSERT INTO lookup_accounts VALUES (-600, 1, 'new', 1), (-601, 2, 'new', 2)");
+        "INSERT INTO lookup_accounts VALUES (-600, 1, 'a', 1), (-601, 2, 'b', 2), (-602, 3, 'c', 3)");
     cluster.executeSql(
         """
         CREATE TABLE lookup_payments WITH (time_column = 'paid_at') AS
         SELECT timestamp '2026-10-01' AS paid_at, bucket AS amount,
+          CASE WHEN id % 9 > 0 THEN 'web' ELSE 'shop ' || id END AS channel,
           CASE WHEN step > 0 THEN (id::bigint * 7919 % 4700000 + step - 9000)::integer END AS account
         FROM numbers, generate_series(0, 3) step
         """);
@@ -48,6 +49,8 @@ class LookupTableJoinTest {
           true | tier, sum(id), count(*) | JOIN lookup_accounts ON account = id AND branch > 20 * amount GROUP BY 1
           true | tier, count(*) | LEFT JOIN lookup_accounts ON account = id AND tier <> 'tier 2' GROUP BY 1
           true | amount, count(*) | WHERE NOT EXISTS (SELECT FROM lookup_accounts WHERE id = account AND tier = 'tier 1') GROUP BY 1
+          true | tier, count(*) | LEFT JOIN lookup_accounts ON account = id WHERE channel = 'web' GROUP BY 1
+          true | tier, count(*) | JOIN lookup_accounts ON account = id WHERE channel = 'web' GROUP BY 1
           false | tier, count(*) | LEFT JOIN lookup_accounts ON account = household GROUP BY 1
           """)
   void equalsTheHashJoin(boolean usesLookups, String outputs, String clauses) throws Exception {

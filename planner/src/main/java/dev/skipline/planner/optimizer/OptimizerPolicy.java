@@ -8,7 +8,7 @@ public final class OptimizerPolicy {
   public static final int MAX_STAGE_ROWS = JoinPolicy.MAX_TABLE_ROWS;
 
   /** Up to this many rows, an input is read ahead whatever the size of the other input. */
-  static final double SMALL_STAGE_ROWS = 200_000;
+  static final int SMALL_STAGE_ROWS = 200_000;
 
   /** A larger input is read ahead only if the other input has this many times its rows. */
   static final double MIN_PROBE_RATIO = 2;

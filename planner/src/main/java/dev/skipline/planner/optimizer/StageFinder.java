@@ -28,9 +28,14 @@ final class StageFinder {
    * A join, and those columns of its right input that the plan reads.
    *
    * @param isLookupTable whether the input becomes a {@link LookupTable} instead of rows
+   * @param maxRowCount the most rows that are worth reading ahead
    */
   record Candidate(
-      Plan.Join join, List<ColumnReference> columns, double rowCount, boolean isLookupTable) {}
+      Plan.Join join,
+      List<ColumnReference> columns,
+      double rowCount,
+      boolean isLookupTable,
+      int maxRowCount) {}
 
   private StageFinder(PlanContext context, RowEstimates estimates) {
     this.context = context;
@@ -73,7 +78,8 @@ final class StageFinder {
     if ((rowCount > computeRowLimit(join.left()) || context.isOversized(build))
         && testsCachedKeys(join)
         && suitsLookupTable(join)) {
-      return addCandidate(new Candidate(join, columns, rowCount, true));
+      return addCandidate(
+          new Candidate(join, columns, rowCount, true, OptimizerPolicy.MAX_STAGE_ROWS));
     }
     boolean isCoded = hasCachedCodes(join, build, JoinConditions.of(join).rightKeys(), columns);
     boolean readsRows =
@@ -89,7 +95,25 @@ final class StageFinder {
     if (!readsRows && !isLookupTable) {
       return hasLeftCandidate;
     }
-    return addCandidate(new Candidate(join, columns, rowCount, isLookupTable));
+    // An underestimated input is abandoned early if the other input can be looked up instead.
+    int maxRowCount =
+        hasCachedProbe(join, inputColumns)
+            ? OptimizerPolicy.SMALL_STAGE_ROWS
+            : OptimizerPolicy.MAX_STAGE_ROWS;
+    return addCandidate(new Candidate(join, columns, rowCount, isLookupTable, maxRowCount));
+  }
+
+  /** Whether the left input has {@link #hasCachedCodes cached codes}, and the right one is new. */
+  private boolean hasCachedProbe(Plan.Join join, BitSet inputColumns) {
+    Plan probe = join.left();
+    var swapped = new Plan.Join(join.kind().swapSides(), join.right(), probe, join.conditions());
+    return !estimates.isReused(join.right())
+        && suitsLookupTable(swapped)
+        && hasCachedCodes(
+            swapped,
+            probe,
+            JoinConditions.of(swapped).rightKeys(),
+            ScanFolding.retainRequired(probe.outputs(), probe.outputs(), inputColumns));
   }
 
   private boolean addCandidate(Candidate candidate) {

@@ -28,8 +28,9 @@ public final class StagedPlan {
    * An executable {@code plan} that computes the right input of {@code join}.
    *
    * @param isLookupTable whether the input becomes a {@link LookupTable} instead of rows
+   * @param maxRowCount a stage of rows is abandoned if it has more
    */
-  public record Stage(Plan plan, Plan.Join join, boolean isLookupTable) {
+  public record Stage(Plan plan, Plan.Join join, boolean isLookupTable, int maxRowCount) {
     /** Returns the index of the key among the outputs of a lookup table. */
     public int getKeyIndex() {
       return plan.outputs()
@@ -74,7 +75,8 @@ public final class StagedPlan {
                         : candidate.join().right(),
                     candidate.columns()),
             candidate.join(),
-            candidate.isLookupTable());
+            candidate.isLookupTable(),
+            candidate.maxRowCount());
   }
 
   /** Returns the expected rows of the whole plan. */
