@@ -2,7 +2,7 @@ import { runMonitorQuery, runQuery } from "./api.js";
 import { createButton, createTable, getElement } from "./elements.js";
 
 const COLUMNS =
-  "start_time, duration_ms, storage_cpu_ms, user_name, rows_read, disk_bytes, nodes_contacted, query";
+  "query, duration_ms, storage_cpu_ms, user_name, start_time, rows_read, disk_bytes, nodes_contacted";
 
 export async function refreshActivity() {
   const [running, costly] = await Promise.all([
@@ -16,12 +16,24 @@ export async function refreshActivity() {
   ]);
   const rows = running.rows.map((row) => [createCancelButton(row[0]), ...row]);
   const columns = [{ name: "", type: "text" }, ...running.columns];
-  getElement("running").replaceChildren(rows.length > 0 ? createTable({ columns, rows }) : "None");
-  getElement("costly").replaceChildren(createTable(costly));
+  replaceContent("running", rows.length > 0 ? createTable({ columns, rows }) : "None");
+  replaceContent("costly", createTable(costly));
+}
+
+/** Keeps a table while text in it is selected, and the focus on the button of the same statement. */
+function replaceContent(id, content) {
+  const container = getElement(id);
+  const selection = getSelection();
+  if (!selection.isCollapsed && container.contains(selection.anchorNode)) {
+    return;
+  }
+  const focusedPid = document.activeElement.dataset.pid;
+  container.replaceChildren(content);
+  container.querySelector(`[data-pid="${focusedPid}"]`)?.focus();
 }
 
 function createCancelButton(pid) {
-  return createButton("", "Cancel", async () => {
+  const button = createButton("", "Cancel", async () => {
     try {
       await runQuery("SELECT pg_cancel_backend($1)", { parameters: [pid] });
       await refreshActivity();
@@ -29,4 +41,6 @@ function createCancelButton(pid) {
       getElement("page-error").textContent = error.message;
     }
   });
+  button.dataset.pid = pid;
+  return button;
 }

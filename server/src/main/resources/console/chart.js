@@ -39,18 +39,13 @@ export function createBars(items) {
 export function showChart(result) {
   const { columns, rows } = result;
   const indexes = [...columns.keys()];
-  const value = columns.findLastIndex(isNumeric);
-  const others = indexes.filter((index) => index !== value);
-  const axis = others.find((index) => isTime(columns[index])) ?? others[0];
-  const series = [NO_SERIES, ...others.filter((index) => index !== axis)].find((candidate) =>
-    hasUniquePoints(rows, axis, candidate),
-  );
   // Many columns mean a list of records, not a measure by a key.
-  const isChartable = value >= 0 && axis !== undefined && rows.length > 1 && columns.length <= 8;
-  getElement("chart").hidden = !isChartable || series === undefined;
-  if (getElement("chart").hidden) {
+  const choice = rows.length > 1 && columns.length <= 8 ? chooseColumns(result) : undefined;
+  getElement("chart").hidden = choice === undefined;
+  if (choice === undefined) {
     return;
   }
+  const { value, axis, series } = choice;
   const fillSelect = (id, choices, selected) => {
     const options = choices.map((index) => new Option(columns[index]?.name ?? "(none)", index));
     getElement(id).replaceChildren(...options);
@@ -65,6 +60,23 @@ export function showChart(result) {
   fillSelect("chart-axis", indexes, axis);
   fillSelect("chart-series", [NO_SERIES, ...indexes], series);
   drawChart(result);
+}
+
+/** Prefers the fewest series, and then the last numeric column as the value. */
+function chooseColumns({ columns, rows }) {
+  const indexes = [...columns.keys()];
+  const countValues = (index) => new Set(rows.map((row) => row[index])).size;
+  const values = indexes.filter((index) => isNumeric(columns[index])).reverse();
+  const choices = values.flatMap((value) => {
+    const others = indexes.filter((index) => index !== value);
+    const axis = others.find((index) => isTime(columns[index])) ?? others[0];
+    return [NO_SERIES, ...others.filter((index) => index !== axis)]
+      .map((series) => ({ value, axis, series }))
+      .filter(() => axis !== undefined && (value === values[0] || isTime(columns[axis])));
+  });
+  return choices
+    .filter(({ axis, series }) => hasUniquePoints(rows, axis, series))
+    .toSorted((left, right) => countValues(left.series) - countValues(right.series))[0];
 }
 
 function isTime(column) {
@@ -132,8 +144,14 @@ function drawLines(axisColumn, lines) {
   if (lines.length === 0) {
     return;
   }
+  const step = isTime(axisColumn) ? findStep(lines.flatMap(([, points]) => points)) : Infinity;
   const tables = lines.map(([, points]) => {
-    const sorted = points.toSorted((left, right) => left.x - right.x);
+    // A null ends the line at a bucket without rows.
+    const sorted = points
+      .toSorted((left, right) => left.x - right.x)
+      .flatMap((point, index, all) =>
+        all[index + 1]?.x - point.x > 1.5 * step ? [point, { x: point.x + step, y: null }] : point,
+      );
     return [sorted.map(({ x }) => x), sorted.map(({ y }) => y)];
   });
   const style = {
@@ -163,11 +181,22 @@ function drawLines(axisColumn, lines) {
         label,
         stroke: SERIES_COLORS[index],
         width: 2,
+        ...(tables[index][1].includes(null) && { points: { show: true } }),
         value: (_plot, y) => (Number.isFinite(y) ? formatExactly(y) : "–"),
       })),
     ],
   };
   plot = new uPlot(options, uPlot.join(tables), getElement("plot"));
+}
+
+/** Returns the seconds between buckets, or infinity for irregular times. Months vary by a ninth. */
+function findStep(points) {
+  const times = [...new Set(points.map(({ x }) => x))].sort((left, right) => left - right);
+  const steps = times
+    .slice(1)
+    .map((time, index) => time - times[index])
+    .sort((left, right) => left - right);
+  return steps[(steps.length - 1) >> 1] < 1.2 * steps[0] ? steps[0] : Infinity;
 }
 
 /** Shows the date only where it changes, and the time only if ticks are under a day apart. */

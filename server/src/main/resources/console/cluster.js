@@ -72,9 +72,7 @@ function showHealth(nodes, replication) {
 }
 
 function getName(node) {
-  return node.role === "storage"
-    ? `storage node ${node.storage_node_id}`
-    : `${node.role} ${node.address}`;
+  return `${node.role} node ${node.address}`;
 }
 
 /** Takes the rows of system.nodes. */
@@ -119,7 +117,7 @@ function createNodeTile(node, isHot) {
   const tile = createElement(
     "div",
     `node${isUp(node) ? "" : " down"}${isHot ? " hot" : ""}`,
-    node.storage_node_id === null ? "" : `#${node.storage_node_id} `,
+    createElement("small", "", node.storage_node_id === null ? "" : `#${node.storage_node_id}`),
     createElement("span", "", node.address),
     createElement("strong", "", isUp(node) ? loadLabel : "down"),
     createElement("span", "", details),

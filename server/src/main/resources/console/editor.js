@@ -34,6 +34,12 @@ export function startEditor(listCompletions) {
     },
     ace.require("ace/ext/language_tools").keyWordCompleter,
   ];
+  // Only Tab accepts a completion. Returning false passes Enter on to the editor.
+  const completer = ace.require("ace/autocomplete").Autocomplete.for(editor);
+  completer.keyboardHandler.bindKey("Return", () => {
+    completer.detach();
+    return false;
+  });
   editor.commands.addCommand({
     name: "run",
     bindKey: { win: "Ctrl-Enter", mac: "Command-Enter" },

@@ -6,7 +6,7 @@ const PRUNING_STEPS = [
   ["After part synopses and LIMIT", "chunks_after_part_pruning"],
   ["After segment synopses", "chunks_after_segment_pruning"],
   ["After chunk synopses", "chunks_after_chunk_pruning"],
-  ["Read, after membership filters, cache and LIMIT", "chunks_read"],
+  ["Read, after membership filters and LIMIT", "chunks_read"],
 ];
 
 /** Shows how many chunks and rows a statement read, if it read a table. */
@@ -28,9 +28,12 @@ export function showPruning(statistics) {
 
 /**
  * The total counts the base layout once, and the other figures every scan of every projection, so
- * they form a sequence only for a plain scan.
+ * they form a sequence only for a plain scan. A cache hit skips the steps without pruning.
  */
 function listSteps(statistics) {
+  if (statistics.cache_hits > 0) {
+    return [PRUNING_STEPS[0], ["Read besides cached results", "chunks_read"]];
+  }
   const counts = PRUNING_STEPS.map(([, key]) => statistics[key]);
   const { projections } = statistics;
   if (projections.length === 0 && counts.every((count, step) => !(count > counts[step - 1]))) {

@@ -186,6 +186,23 @@ class ConsoleTest {
     awaitText(".ace_autocomplete .ace_selected", "integer");
     findElement("#sql textarea").sendKeys(Keys.TAB, Keys.chord(Keys.CONTROL, Keys.ENTER));
     awaitText("#rows", "20000");
+
+    setText("SELECT count(*) FROM numbers AS ");
+    findElement("#sql textarea").sendKeys("buck");
+    awaitText(".ace_autocomplete .ace_selected", "integer");
+    findElement("#sql textarea").sendKeys(Keys.ENTER);
+    assertThat(browser.executeScript("return ace.edit('sql').getValue()"))
+        .isEqualTo("SELECT count(*) FROM numbers AS buck\n");
+  }
+
+  @Test
+  void doesNotShowACacheHitAsPruning() {
+    String sql = "SELECT sum(id) FROM numbers WHERE bucket * 3 = 21";
+    runQuery(sql);
+    awaitText("#pruning-card", "chunk synopses");
+    runQuery(sql);
+    awaitText("#pruning-card", "cached results");
+    assertThat(findElement("#pruning-card").getText()).doesNotContain("synopses");
   }
 
   @Test
@@ -202,7 +219,11 @@ class ConsoleTest {
           executor.submit(() -> TestCluster.queryRows(connection, SharedCluster.SLOW_QUERY));
       findElement("#activity-link").click();
       awaitText("#running", "Cancel");
-      browser.executeScript("document.querySelector('#running button').click()");
+      browser.executeScript("(window.first = document.querySelector('#running button')).focus()");
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> Boolean.FALSE.equals(browser.executeScript("return first.isConnected")));
+      browser.executeScript("document.activeElement.click()");
       assertThatThrownBy(query::get).hasMessageContaining("canceling statement");
     }
     awaitText("#costly", "57014");
@@ -247,6 +268,15 @@ class ConsoleTest {
     saveScreenshot("line");
     findElement("#chart-series option").click();
     awaitText("#chart-note", "Several rows fall on one point");
+
+    runQuery(
+        """
+        SELECT DATE '2027-01-01' + id / 10 AS day, count(*) AS calls, bucket FROM numbers
+        WHERE id < 90 AND bucket < 2 AND id / 10 NOT IN (3, 4, 5) GROUP BY 1, 3\
+        """);
+    awaitText("#summary", "12 rows");
+    assertThat(listTexts(".u-label")).containsExactlyInAnyOrder("day", "0", "1");
+    saveScreenshot("gaps");
 
     runQuery("SELECT bucket, id FROM numbers LIMIT 50");
     awaitText("#summary", "50 rows");
