@@ -185,7 +185,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | K36 | [fixed](backups.md) | BackupStateTest, RestoreHistoryTest (seen failing), BackupTest | none | only an unused cluster accepts such a backup |
 | Ten faults of unreleased backups | [fixed](backups.md#faults-of-this-code) | RepositoryRaceTest, BackupProtocolTest, StoreLocationTest (seen failing; two faults have no test) | none | a few more listings per command |
 | N302 | [fixed](per-key-work.md): a distinct count merged by value was too low after a node died and the repeated scan spilled. A model found it by reading. | StageRecoveryTest (seen failing) | none | |
-| N303 | [open](backups.md); a model found it in review | RepositoryRaceTest (asserts the faulty listing) | none | |
+| N303 | [fixed](backups.md); a model found it in review | RepositoryRaceTest | none | |
 | K1 | fixed, except for two [undetectable rollbacks](bugs/K1-no-witness.md) | MemberChangeSimulationTest, RemovedMemberTest (both seen failing; two expected failures), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
 | K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |
@@ -205,9 +205,11 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | K20 | fixed | ExchangeTasksTest (seen failing), FragmentQueueTest | pass | preempted tasks restart |
 | K21 | fixed | FrameWriterTest (seen failing) | pass | |
 | K22 | fixed for a local reproduction; not repeated at scale | StageAdmissionTest (seen failing) | none | |
-| K23, K31, K34 | open | RefusedStatementTest (expected failures) | defect | |
+| K34 | fixed | DriverTest.restoresDumpWithRows, ClusterLayoutTest, DistributionTest | | |
+| K23, K31 | open | RefusedStatementTest (expected failures) | defect | |
 | K24 | fixed | ThreadPriorityTest | none | |
-| K30, K33 | open; null-safe joins of K30 are fixed | none | | |
+| K33 | fixed | ConsoleTest; the colors, the column order and the gaps of lines have no assertion | | |
+| K30 | open; null-safe joins of K30 are fixed | none | | |
 | K32 | fixed | SwitchLayoutTest (seen failing) | 5 pass | |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |

@@ -119,3 +119,20 @@ The result is far from twice the limit.
 
 The question: keyed groupings were merged after the last half-slice run, and their index was never built on 300 nodes. With 16M subscribers on 30 nodes, do they remove
 the aggregates of per-subscriber aggregates, and what then keeps the blend from 600 queries/s?
+
+Commit 67429c3 ran on the same sizes with data seed 7421: 240 s at 300 queries/s from nothing learned, then 100 s and 90 s at 600. No answer was verified.
+
+| Traffic | Failed | Short p99, ms | Storage CPU ms per answer: processes; queries alone | Broker CPU ms |
+|---|---|---|---|---|
+| 300/s | 82% in the first 30 s, 1.0% in the last | Failures | 354; 140 | 31 |
+| 600/s | 3.2% | 12,925 | 148; 89 | 18 |
+| 600/s again | 2.0% | 6,346 | 143; 84 | 16 |
+
+In the second run, the storage machines scanned for 24% of the time, ran exchanges and RPCs for 27% and tunnels for 7%, built and loaded for 10%, waited for the host for 6% and were idle for 10%.
+A typical query took 71 ms, of which 32 were on the network. The slowest 1% took 10.7 s: 5.7 in a node's queue, 2.5 for an identical query and 1.8 on the broker.
+
+- **Keyed groupings gained nothing.** On the idle cluster, a week of per-subscriber aggregates took 21.6 CPU s and 2.1 s from the index, and another week 16.9 CPU s and 0.7 s through the exchange.
+  One machine with few subscribers had shown 10 ns a row; here it was 64.
+- **Short statements waited about 4 s for exchange threads** that long ones held.
+- **A join took the [wrong side](join-tables.md#a-fact-table-read-as-the-small-input)** as its small input, which it had not in the earlier run.
+- **After the cold start,** nodes refused most queries for a minute, because 384 scans were active.

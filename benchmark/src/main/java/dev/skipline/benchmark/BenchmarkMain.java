@@ -2,6 +2,7 @@ package dev.skipline.benchmark;
 
 import dev.skipline.benchmark.driver.BenchCommand;
 import dev.skipline.cli.CommandLines;
+import dev.skipline.cli.Main;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -9,6 +10,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "skipline",
     mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
     showDefaultValues = true,
     sortOptions = false,
     scope = ScopeType.INHERIT,

@@ -7,6 +7,7 @@ import dev.skipline.cli.load.LoadCommand;
 import dev.skipline.cli.local.ClusterCommand;
 import dev.skipline.server.node.ServerCommand;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -14,7 +15,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "skipline",
     description = "A sharded columnar SQL service.",
-    version = "Skipline 0.1.0",
+    versionProvider = Main.VersionProvider.class,
     footer = {
       "  demo      Starts a local cluster with generated call records.",
       "  generate  Generates call records.",
@@ -38,6 +39,14 @@ public final class Main {
 
   @Option(names = "--version", versionHelp = true, description = "Prints the version.")
   boolean isVersionRequested;
+
+  /** Reads the version from the jar's manifest. */
+  public static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Skipline " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
 
   private Main() {}
 

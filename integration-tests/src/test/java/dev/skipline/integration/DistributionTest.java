@@ -27,6 +27,8 @@ class DistributionTest {
             "--file=" + System.getProperty("skipline.archive"))
         .assertSuccess();
     assertThat(installation.resolve("THIRD-PARTY.txt")).content().contains("ace-builds", "netty");
+    assertThat(runScript(installation, "bin/skipline --version"))
+        .matches("Skipline \\d+[.]\\d+[.]\\d+\n");
     try {
       assertThat(runScript(installation, "bin/skipline demo"))
           .contains("towers 4410-4490", "handset model", "psql postgresql://");
