@@ -54,9 +54,11 @@ among the markers. The default collation of a type is in the folded part, since 
 
 ## Differences from PostgreSQL 15 that remain
 
-- Of two keys that fold alike, an expression reads the one that it is written like. So it does for `t::varchar` beside `t`.
+- Of two keys that fold to one column, an expression reads the one that it is written like. So it does for `t::varchar` beside `t`.
 - A subquery key inside a larger expression is NULL in subtotals, as before.
-- With `HAVING`, or outputs that only resemble a key, 37 of 980 generated queries differed from PostgreSQL, and were not examined. In 30 further queries, the three differences were of the first kind above, which has an expected failure ([check](speed-work-check.md)).
+- Of 1,236 queries generated from `key-spellings.sql`, with pairs of keys, `HAVING` and outputs that only resemble a key, 79 differed from both PostgreSQL 15 and 18. The guess that 18 reads the key as
+  written was wrong. Reading the first key, unless it is a column, left 24. All of them have two spellings of one expression as keys, such as `d + 1` and `1 + d`, or `t || i` and `t || i::text`, and one
+  has an expected failure. Refusing all such pairs would also refuse those that match.
 - PostgreSQL assumes that keys of one value sort alike. `ORDER BY` two of them, `DISTINCT`, and a window over one can then see
   unsorted rows: `count(*) OVER (PARTITION BY v::text)` gave 1 for a partition of 6 rows. `GroupKeyDifferentialTest` avoids these forms.
 

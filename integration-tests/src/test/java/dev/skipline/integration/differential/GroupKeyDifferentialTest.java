@@ -93,7 +93,6 @@ class GroupKeyDifferentialTest extends DifferentialTestBase {
 
   /** PostgreSQL folds both keys to one expression, and then reads the first. */
   @Test
-  @ExpectedFailure("N281")
   void havingReadsTheFirstOfTwoKeysThatFoldAlike() throws Exception {
     try (DifferentialSession session = openSession()) {
       session.createTable("folded_keys", "i int", "");
@@ -101,6 +100,18 @@ class GroupKeyDifferentialTest extends DifferentialTestBase {
       session.compareRows(
           "SELECT i = 1, NOT i <> 1 FROM folded_keys"
               + " GROUP BY GROUPING SETS ((i = 1), (NOT i <> 1)) HAVING (NOT i <> 1) IS NULL");
+    }
+  }
+
+  /** PostgreSQL has an operator for each order of the operands, and so two keys. */
+  @Test
+  @ExpectedFailure("N281")
+  void keepsTwoSpellingsOfASumAsTwoKeys() throws Exception {
+    try (DifferentialSession session = openSession()) {
+      session.createTable("merged_keys", "d date", "");
+      session.loadCsv("merged_keys", "2020-01-05\n");
+      session.compareRows(
+          "SELECT d + 1, 1 + d FROM merged_keys GROUP BY GROUPING SETS ((d + 1), (1 + d))");
     }
   }
 

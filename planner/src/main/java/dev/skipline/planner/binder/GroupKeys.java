@@ -3,6 +3,7 @@ package dev.skipline.planner.binder;
 import static dev.skipline.planner.binder.ExpressionOrigins.removeMarkers;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -230,16 +231,25 @@ final class GroupKeys {
   }
 
   private @Nullable Expression readKey(Expression value, Origin origin, DataType resultType) {
-    Key key = selectByOrigin(findEqualKeys(value), origin);
+    List<Key> keys = listFoldedKeys(findEqualKeys(value), origin);
+    // PostgreSQL reads the first. Only a column reads the key that it is written like.
+    Key key =
+        normalizeValue(value) instanceof ColumnReference
+            ? selectByOrigin(keys, origin)
+            : Iterables.getFirst(keys, null);
     return key == null ? null : context.createCast(key.column, resultType);
   }
 
   /** Prefers a key that is written alike to one that is equal only once constants are folded. */
   private static @Nullable Key selectByOrigin(List<Key> keys, Origin origin) {
-    return keys.stream()
-        .filter(key -> key.origin.retained().equals(origin.retained()))
+    return listFoldedKeys(keys, origin).stream()
         .min(Comparator.comparing(key -> !key.origin.equalsAfterExpansion(origin)))
         .orElse(null);
+  }
+
+  /** Returns those of {@code keys} that PostgreSQL's planner cannot tell from {@code origin}. */
+  private static List<Key> listFoldedKeys(List<Key> keys, Origin origin) {
+    return keys.stream().filter(key -> key.origin.retained().equals(origin.retained())).toList();
   }
 
   private List<Key> findEqualKeys(Expression expression) {
