@@ -1,7 +1,7 @@
 # N310: a compressed rerun without a lowercase suffix doubled its rows
 
 **Found by** a model, as a tester of [K8](K8-rerun-doubles-rows.md). A file that was loaded alone before `finalize-upgrade` was loaded again,
-with exit status 0, as `SINGLE.CSV.GZ` or `single.dat`.
+with exit status 0, as `SINGLE.CSV.GZ`. A compressed `single.dat` took the same path in the code.
 
 **Cause.** A load detects compression by content, but `PossibleDuplicates` inferred it from five lowercase suffixes.
 
