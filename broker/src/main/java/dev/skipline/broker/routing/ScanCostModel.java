@@ -189,6 +189,16 @@ public final class ScanCostModel {
         (long) Math.min(latest.diskNanos, previous.diskNanos));
   }
 
+  /**
+   * Records a lower bound of the cost of a canceled scan. A shape that is always canceled or
+   * refused would otherwise stay unknown, and thus small.
+   */
+  public void recordLeastCost(Scan scan, long cpuNanos, long diskNanos) {
+    if (cpuNanos > estimateLeastCost(scan, 0).cpuNanos) {
+      recordCost(scan, new Cost(estimateCost(scan).readFraction, cpuNanos, diskNanos));
+    }
+  }
+
   public void recordCost(Scan scan, Cost cost) {
     if (scan.rowCount > 0) {
       readFractions.asMap().merge(scan.filterHash, cost.readFraction, ScanCostModel::smooth);

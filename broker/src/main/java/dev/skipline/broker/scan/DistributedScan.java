@@ -220,17 +220,17 @@ public final class DistributedScan
     }
   }
 
-  /** A shape that is always canceled or refused would otherwise stay unknown, and thus small. */
   private void recordUnfinishedCost() {
-    if (context.getCancellation().isCanceled() && !isRowStream()) {
+    if (!hasRecordedCost && context.getCancellation().isCanceled() && !isRowStream()) {
+      hasRecordedCost = true;
       QueryStatistics statistics = context.getStatistics();
-      long projectedNanos =
-          statistics.getCount(Counter.STORAGE_CPU_NANOS)
-              - startCpuNanos
-              + statistics.getRemainingCpuNanos();
-      if (projectedNanos > router.getCostModel().estimateLeastCost(shape, 0).cpuNanos()) {
-        recordCost(estimate.readFraction(), projectedNanos);
-      }
+      long usedNanos = statistics.getCount(Counter.STORAGE_CPU_NANOS) - startCpuNanos;
+      router
+          .getCostModel()
+          .recordLeastCost(
+              shape,
+              usedNanos + statistics.getRemainingCpuNanos(),
+              dispatcher.getUsage().diskNanos());
     }
   }
 

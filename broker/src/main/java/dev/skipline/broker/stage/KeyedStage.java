@@ -96,9 +96,10 @@ final class KeyedStage extends ConsumerStage {
   /** Its tasks scan the index, so it is admitted like a scan, by the cost of its shape. */
   private void runAdmitted() {
     Router router = context.router();
+    ScanCostModel costs = router.getCostModel();
     QueryStatistics statistics = context.query().getStatistics();
     ScanCostModel.Scan shape = ScanCostModel.describeScan(tasks.indexTasks(), query.groups());
-    ScanCostModel.Cost least = router.getCostModel().estimateLeastCost(shape, 0);
+    ScanCostModel.Cost least = costs.estimateLeastCost(shape, 0);
     var cost =
         new WorkCost(
             least.cpuNanos() / Math.clamp(router.getNodeCount(), 1, tasks.bucketCount()), 0, 0, 0);
@@ -106,14 +107,13 @@ final class KeyedStage extends ConsumerStage {
     long startNanos = statistics.getCount(Counter.STORAGE_CPU_NANOS);
     try (Permit _ = router.getAdmission().acquirePermit(context.query(), cost)) {
       completeOutputs();
+    } catch (SqlException failure) {
+      costs.recordLeastCost(shape, statistics.getCount(Counter.STORAGE_CPU_NANOS) - startNanos, 0);
+      throw failure;
     }
     long cpuNanos = statistics.getCount(Counter.STORAGE_CPU_NANOS) - startNanos;
-    router
-        .getCostModel()
-        .recordCost(
-            shape,
-            new ScanCostModel.Cost(
-                router.getCostModel().estimateCost(shape).readFraction(), cpuNanos, 0));
+    costs.recordCost(
+        shape, new ScanCostModel.Cost(costs.estimateCost(shape).readFraction(), cpuNanos, 0));
   }
 
   private static DistributedScan scanOtherRows(

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * statement first. See journal/admission.md.
  */
 public final class Backlog {
-  /** The limit, as the time for which the work needs the whole resource. */
-  private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** The limit, as the time that it takes to serve the work. */
+  private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+  /** A pause serves nothing, but must not make the limit collapse. */
+  private static final double MIN_SERVICE_SHARE = 0.2;
 
   /** Estimates alone prove no overload: a statement must also have waited this long. */
   public static final long MIN_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -49,7 +52,8 @@ public final class Backlog {
    */
   public static @Nullable Overload findCpuOverload(
       List<ResourceAccount> accounts, CpuScheduler scheduler, int maxLongCount) {
-    long limitNanos = LIMIT_NANOS * scheduler.getCoreCount();
+    double share = Math.clamp(scheduler.getBacklogServiceShare(), MIN_SERVICE_SHARE, 1);
+    long limitNanos = (long) (share * LIMIT_NANOS * scheduler.getCoreCount());
     return findOverload(
         accounts.stream()
             .map(account ->

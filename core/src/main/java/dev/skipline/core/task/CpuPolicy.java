@@ -53,6 +53,9 @@ final class CpuPolicy {
   /** The time constant of the reported load. */
   static final double LOAD_AVERAGE_NANOS = 200e6;
 
+  /** The time constant of the rate at which a backlog is served. */
+  static final double SERVICE_RATE_AVERAGE_NANOS = 1.5e9;
+
   /** The sampling thread stops after this time without work. */
   static final long IDLE_NANOS = 2_000_000_000;
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -88,6 +89,9 @@ public final class CpuScheduler {
       long nanos = thread == null ? -1 : THREAD_CLOCKS.getThreadCpuTime(thread.threadId());
       if (nanos > chargedCpuNanos) {
         account.addCpuNanos(nanos - chargedCpuNanos);
+        if (account.estimateRemainingNanos() > 0 && isLongRequest(account)) {
+          servedBacklogNanos.addAndGet(nanos - chargedCpuNanos);
+        }
         chargedCpuNanos = nanos;
       }
     }
@@ -117,6 +121,11 @@ public final class CpuScheduler {
   private long lastActivityNanos;
   private volatile double load;
 
+  /** The CPU time since the last tick for the work that long statements were known to need. */
+  private final AtomicLong servedBacklogNanos = new AtomicLong();
+
+  private volatile double backlogServiceShare = 1;
+
   public CpuScheduler(int coreCount) {
     this.coreCount = coreCount;
     queue = new RunQueue<>(coreCount);
@@ -140,6 +149,14 @@ public final class CpuScheduler {
   /** Returns the recent mean of running and waiting work per core. At 1, no core is idle. */
   public double getLoad() {
     return load;
+  }
+
+  /**
+   * Returns the share of the cores that has recently served the known work of long statements, or
+   * up to 1 if nothing waited. Short statements, unforeseen stages and other threads take the rest.
+   */
+  double getBacklogServiceShare() {
+    return backlogServiceShare;
   }
 
   /** Returns the number of waiting requests that have had little CPU time. */
@@ -439,6 +456,7 @@ public final class CpuScheduler {
             && nowNanos - lastActivityNanos > CpuPolicy.IDLE_NANOS) {
           isSampling = false;
           load = 0;
+          backlogServiceShare = 1;
           reservedCount = 0;
           return;
         }
@@ -478,6 +496,12 @@ public final class CpuScheduler {
     }
     double current = (double) demand / coreCount;
     load = current + (load - current) * Math.exp(-elapsedNanos / CpuPolicy.LOAD_AVERAGE_NANOS);
+    double servedShare = (double) servedBacklogNanos.getAndSet(0) / elapsedNanos / coreCount;
+    double share = queue.size() == 0 ? 1 : servedShare;
+    backlogServiceShare =
+        share
+            + (backlogServiceShare - share)
+                * Math.exp(-elapsedNanos / CpuPolicy.SERVICE_RATE_AVERAGE_NANOS);
   }
 
   /** Returns whether the thread uses the CPU. */

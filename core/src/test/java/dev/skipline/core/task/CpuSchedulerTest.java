@@ -121,6 +121,19 @@ class CpuSchedulerTest {
   }
 
   @Test
+  void unforeseenWorkLowersTheRateAtWhichABacklogIsServed() throws InterruptedException {
+    assertThat(scheduler.getBacklogServiceShare()).isEqualTo(1);
+    for (int index = 0; index < 3; index++) {
+      submitSlice(ONE_SECOND, this::spinWithChecks);
+    }
+    long endNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (scheduler.getBacklogServiceShare() > 0.7 && System.nanoTime() - endNanos < 0) {
+      Thread.sleep(10);
+    }
+    assertThat(scheduler.getBacklogServiceShare()).isLessThanOrEqualTo(0.7);
+  }
+
+  @Test
   void groupsShareByWeightWhateverTheirRequestCounts() throws InterruptedException {
     List<ResourceAccount> crowd = new ArrayList<>();
     for (int index = 0; index < 20; index++) {
