@@ -84,6 +84,8 @@ public final class Admission {
       SqlException refusal = work.findRefusal(TaskUsage.NONE, cluster);
       if (refusal != null) {
         refusalNanos = System.nanoTime();
+        // Statements that wait for its result then choose one successor, instead of all running.
+        context.cancel(refusal);
         throw refusal;
       }
     }

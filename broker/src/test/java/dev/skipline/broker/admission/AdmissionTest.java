@@ -94,7 +94,9 @@ class AdmissionTest {
   @Test
   void arrivalIsRefusedOnlyAboveTheCutoffOfMostNodesForItsResource() {
     load = OVERLOADED;
-    assertRefused(() -> startStatement(LONG_SCAN));
+    QueryContext refused = createContext(0);
+    assertRefused(() -> admission.acquirePermit(refused, LONG_SCAN));
+    assertRefused(refused::checkCancellation);
     startStatement(SHORT_SCAN);
     startStatement(LONG_COLD_SCAN);
     QueryContext narrow = createContext(0);
