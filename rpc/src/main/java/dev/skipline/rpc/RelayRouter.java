@@ -36,8 +36,13 @@ public final class RelayRouter {
   private static final Duration RELAY_LIFETIME = Duration.ofMinutes(2);
   private static final int MAX_PROBED_RELAYS = 32;
 
+  /** A node that is merely slow is probed by all others at once, so few relays are tried first. */
+  private static final int FIRST_PROBED_RELAYS = 4;
+
   /** A repeatable call that takes this long makes sure that its route still works. */
   private static final Duration ROUTE_CHECK_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration ROUTE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** The relays of the enclosing {@link #retryOnRoutes}. */
   private static final ScopedValue<Collection<NodeAddress>> RELAYS = ScopedValue.newInstance();
@@ -59,6 +64,10 @@ public final class RelayRouter {
   private volatile List<NodeAddress> offeredRelays = List.of();
   private final Cache<NodeAddress, NodeAddress> relaysByTarget =
       CacheBuilder.newBuilder().expireAfterWrite(RELAY_LIFETIME).build();
+
+  /** The targets and traffic classes whose route a waiting call has just checked for all others. */
+  private final Cache<List<Object>, Boolean> recentChecks =
+      CacheBuilder.newBuilder().expireAfterWrite(ROUTE_CHECK_INTERVAL).build();
 
   RelayRouter(RpcClient client) {
     this.client = client;
@@ -123,9 +132,10 @@ public final class RelayRouter {
     CompletableFuture<R> result = call(target, method, request, timeout);
     // A silent link would otherwise be noticed only when the connection times out.
     while (isDirect && RELAYS.isBound() && !awaitCompletion(result, ROUTE_CHECK_DELAY)) {
-      if (findRoute(target, method.trafficClass(), RELAYS.get())
-          && relaysByTarget.getIfPresent(target) != null
-          && result.cancel(false)) {
+      if (recentChecks.asMap().putIfAbsent(List.of(target, method.trafficClass()), true) == null) {
+        findRoute(target, method.trafficClass(), RELAYS.get());
+      }
+      if (relaysByTarget.getIfPresent(target) != null && result.cancel(false)) {
         throw new RouteChangedException();
       }
     }
@@ -196,9 +206,15 @@ public final class RelayRouter {
         client
             .call(target, ping, Empty.INSTANCE, PROBE_TIMEOUT)
             .thenRun(() -> firstHop.complete(target)));
-    awaitCompletion(probes.getFirst(), RELAY_PROBE_DELAY);
-    if (!firstHop.isDone()) {
-      for (NodeAddress relay : sampleRelays(relays, target)) {
+    List<NodeAddress> sample = sampleRelays(relays, target);
+    int firstCount = Math.min(sample.size(), FIRST_PROBED_RELAYS);
+    for (List<NodeAddress> round :
+        List.of(sample.subList(0, firstCount), sample.subList(firstCount, sample.size()))) {
+      awaitCompletion(
+          CompletableFuture.anyOf(
+              firstHop, CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))),
+          RELAY_PROBE_DELAY.multipliedBy(probes.size() == 1 ? 1 : 2));
+      for (NodeAddress relay : firstHop.isDone() ? List.<NodeAddress>of() : round) {
         probes.add(
             callThrough(relay, target, ping, Empty.INSTANCE, PROBE_TIMEOUT)
                 .thenRun(() -> firstHop.complete(relay)));

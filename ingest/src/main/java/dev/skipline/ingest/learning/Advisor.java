@@ -375,7 +375,7 @@ final class Advisor {
         listFootprints(catalog.getCachedState().getTable(table.schema().id()))) {
       LearnedProjection learned = footprint.learned();
       if (extended == null ? !table.isLearned(learned.id()) : learned.id() == extended.id()) {
-        benefits.setCredit(
+        benefits.addCredit(
             learned.id(),
             candidate.savedNanos(),
             candidate.byteCount() + (extended == null ? 0 : footprint.byteCount()),

@@ -54,8 +54,11 @@ final class Benefits {
     marginalSavings.replaceAll((_, nanos) -> factor * nanos);
   }
 
-  void setCredit(int projectionId, double savedNanos, double byteCount, double buildRowNanos) {
-    credits.put(projectionId, new Credit(savedNanos, byteCount, buildRowNanos, 1));
+  /** Credits a new projection, or the further days of an existing one. */
+  void addCredit(int projectionId, double savedNanos, double byteCount, double buildRowNanos) {
+    Credit earlier = credits.get(projectionId);
+    double earlierNanos = earlier == null ? 0 : earlier.weight * earlier.savedNanos;
+    credits.put(projectionId, new Credit(earlierNanos + savedNanos, byteCount, buildRowNanos, 1));
     marginalSavings.remove(projectionId);
   }
 

@@ -11,6 +11,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.ingest.rewrite.RewritePlan;
+import dev.skipline.ingest.worker.NodeSlots;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One commit that removes or adds learned parts of a table, as planned on {@code state}.
  *
- * @param priority the saving per CPU time of its best projection
+ * @param priority that of its first task; see {@link BuildOrder}
  */
 record BuildStep(
     CatalogClient catalog,
@@ -72,7 +73,7 @@ record BuildStep(
    * Builds and commits the parts, and bans a projection that raises an error or alone exceeds the
    * CPU limit. The caller must hold a lease on {@link #state}.
    */
-  void commitParts(RpcClient client, QueryContext context) {
+  void commitParts(RpcClient client, NodeSlots slots, QueryContext context) {
     long startNanos = System.nanoTime();
     RewritePlan plan = new RewritePlan();
     tasks.forEach(
@@ -81,6 +82,7 @@ record BuildStep(
     CompletableFuture<Boolean> end = new CompletableFuture<>();
     Thread.startVirtualThread(() -> watchTargets(context, stepContext, end));
     try (WriteJob job = new WriteJob(catalog, client, table.schema().id(), true)) {
+      job.shareSlots(slots, priority);
       job.setCpuLimit(computeCpuLimit());
       List<Part> parts = plan.buildParts(job, state, stepContext);
       // A projection that was dropped or banned meanwhile must not fail the others.

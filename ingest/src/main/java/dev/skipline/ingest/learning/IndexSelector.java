@@ -84,7 +84,7 @@ record IndexSelector(
 
   /** Returns at most one candidate per key, the greatest saving per byte first. */
   List<Candidate> selectIndexes(List<TemplateUsage> usages) {
-    List<LookupDemand> demands =
+    List<LookupDemand> frequent =
         usages.stream()
             .filter(usage -> usage.template() instanceof LookupTemplate)
             .collect(Collectors.groupingBy(usage -> ((LookupTemplate) usage.template()).key()))
@@ -94,9 +94,16 @@ record IndexSelector(
             .filter(demand ->
                 !demand.isBanned()
                     && demand.countQueries() >= MIN_QUERY_COUNT
-                    && demand.sumLoggedNanos() >= appraiser.thresholdNanos()
-                    && hasRareValues(demand.locator.key()))
+                    && demand.sumLoggedNanos() >= appraiser.thresholdNanos())
             .toList();
+    if (frequent.isEmpty()) {
+      return List.of();
+    }
+    // A sample waits for the slowest of many nodes, so one request has all keys.
+    RowSample keys =
+        sampler.apply(frequent.stream().<Expression>map(demand -> demand.locator.key()).toList());
+    List<LookupDemand> demands =
+        frequent.stream().filter(demand -> hasRareValues(keys, demand.locator.key())).toList();
     Map<LookupDemand, List<Step>> widenings = new LinkedHashMap<>();
     demands.forEach(demand -> widenings.put(demand, listWidenings(demand)));
     double byteNanos = computeBytePrice(widenings);
@@ -110,8 +117,7 @@ record IndexSelector(
         .toList();
   }
 
-  private boolean hasRareValues(Expression key) {
-    RowSample sample = sampler.apply(List.of(key));
+  private static boolean hasRareValues(RowSample sample, Expression key) {
     return sample.hasValues(key) && sample.estimateMedianFrequency(key) <= MAX_KEY_FREQUENCY;
   }
 

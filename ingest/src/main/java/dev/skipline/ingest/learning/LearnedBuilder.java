@@ -14,14 +14,17 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.ingest.learning.BuildOrder.Backlog;
 import dev.skipline.ingest.learning.BuildStep.Target;
 import dev.skipline.ingest.learning.BuildStep.Task;
 import dev.skipline.ingest.rewrite.Compactor;
+import dev.skipline.ingest.worker.NodeSlots;
 import dev.skipline.planner.access.LoadCoverage;
 import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.GroupTemplate;
 import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.Template;
+import dev.skipline.planner.access.workload.WorkloadLog;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.Part;
@@ -35,6 +38,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,19 +53,16 @@ final class LearnedBuilder {
   /** One commit costs each storage node about this much CPU time. */
   private static final double STEP_NANOS_PER_NODE = 2e9;
 
-  /** A step waits for its slowest node in each phase, and the other steps use that time. */
-  private static final int MAX_RUNNING_STEP_COUNT = 4;
-
   /**
-   * A step takes only tasks whose priority is within this factor of its first. Beyond {@link
-   * #MIN_RUNNING_STEP_COUNT}, it must also be within this factor of the best running step's.
+   * A step waits for its slowest task in each phase, and later steps use the idle slots. It starts
+   * unless this many with about its priority or more are running, up to the following in all.
    */
-  private static final double MAX_PRIORITY_RATIO = 4;
+  private static final int MAX_PRECEDING_STEP_COUNT = 6;
 
-  private static final int MIN_RUNNING_STEP_COUNT = 2;
+  private static final int MAX_RUNNING_STEP_COUNT = 10;
 
-  /** New loads have far higher priorities, and share a step to derive rollups from each other. */
-  private static final double MAX_PRIORITY = 4;
+  /** A step takes only tasks whose priority is within this factor of its first. */
+  private static final double MAX_PRIORITY_RATIO = 2;
 
   /** Small loads are collected for this long, so that each does not get a part of every rollup. */
   private static final Duration SMALL_BUILD_INTERVAL = Duration.ofSeconds(30);
@@ -73,9 +74,6 @@ final class LearnedBuilder {
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_RETRY_DOUBLINGS = 8;
 
-  /** What one projection lacks. The priority is its saving per CPU time of those tasks. */
-  private record Backlog(List<Task> tasks, double priority) {}
-
   private record RunningStep(Set<Target> targets, double priority) {}
 
   private record Failure(int count, long retryNanos) {}
@@ -84,6 +82,8 @@ final class LearnedBuilder {
   private final RpcClient client;
   private final QueryContext context;
   private final Benefits benefits;
+  private final WorkloadLog log;
+  private final NodeSlots slots = new NodeSlots();
   private final Map<Thread, RunningStep> runningSteps = new HashMap<>();
 
   /** A target that has failed is retried alone, so that it cannot fail others again. */
@@ -97,7 +97,13 @@ final class LearnedBuilder {
   private final Cache<Long, Boolean> recentFileChecks =
       Caffeine.newBuilder().expireAfterWrite(LOST_FILE_CHECK_INTERVAL).build();
 
-  LearnedBuilder(CatalogClient catalog, RpcClient client, QueryContext context, Benefits benefits) {
+  LearnedBuilder(
+      CatalogClient catalog,
+      RpcClient client,
+      QueryContext context,
+      Benefits benefits,
+      WorkloadLog log) {
+    this.log = log;
     this.catalog = catalog;
     this.client = client;
     this.context = context;
@@ -143,12 +149,13 @@ final class LearnedBuilder {
     removedParts.removeIf(part -> isRunning(Target.of(part)) || isDelayed(Target.of(part)));
     Backlog next =
         fillStep(
+            table,
             removedParts.isEmpty() ? listBacklogs(state, table) : List.of(),
             STEP_NANOS_PER_NODE * state.nodes().size());
-    return removedParts.isEmpty() && next.tasks.isEmpty()
+    return removedParts.isEmpty() && next.tasks().isEmpty()
         ? null
         : new BuildStep(
-            catalog, state, table, List.copyOf(removedParts), next.tasks, next.priority);
+            catalog, state, table, List.copyOf(removedParts), next.tasks(), next.priority());
   }
 
   private boolean isRunning(Target target) {
@@ -162,7 +169,7 @@ final class LearnedBuilder {
 
   private void runStep(BuildStep step, CatalogLease lease) {
     try (lease) {
-      step.commitParts(client, context);
+      step.commitParts(client, slots, context);
       failures.invalidateAll(step.collectTargets());
       recentBuilds.put(step.table().schema().id(), true);
     } catch (RuntimeException | OutOfMemoryError failure) {
@@ -211,23 +218,28 @@ final class LearnedBuilder {
         .toList();
   }
 
-  /** Returns the highest priority first, so new loads come first and a backfill runs to its end. */
+  /** Returns the highest priority first, including the tasks of running steps. */
   private List<Backlog> listBacklogs(CatalogState state, Table table) {
     if (!state.isLearning()
         || state.nodes().values().stream().filter(StorageNodeInfo::isWritable).count()
             < state.replicaCount()) {
       return List.of();
     }
+    BuildOrder order =
+        new BuildOrder(
+            table, benefits::getSavedNanos, () -> log.createReport().listUsages(table.schema()));
     List<Backlog> ranked = new ArrayList<>();
     long maxRowCount = 0;
     for (Footprint footprint : Footprint.listFootprints(table, RowCounts.of(table))) {
       List<Task> tasks = listTasks(state, table, footprint);
-      ranked.add(
-          new Backlog(
-              tasks,
-              benefits.getSavedNanos(footprint.learned())
-                  / (1 + tasks.stream().mapToDouble(Task::cpuNanos).sum())));
-      maxRowCount = Math.max(maxRowCount, tasks.stream().mapToLong(Task::rowCount).sum());
+      ranked.addAll(order.divideTasks(footprint.learned(), tasks));
+      maxRowCount =
+          Math.max(
+              maxRowCount,
+              tasks.stream()
+                  .filter(task -> !isRunning(task.target()))
+                  .mapToLong(Task::rowCount)
+                  .sum());
     }
     if (maxRowCount < SMALL_LOAD_SHARE * state.learning().getMinTableRows()
         && recentBuilds.getIfPresent(table.schema().id()) != null) {
@@ -237,29 +249,39 @@ final class LearnedBuilder {
     return ranked;
   }
 
-  /** Returns the tasks of the next step, which may be none, with the priority of the first. */
-  private Backlog fillStep(List<Backlog> backlogs, double maxNanos) {
-    double runningPriority =
-        runningSteps.size() < MIN_RUNNING_STEP_COUNT
-            ? 0
-            : runningSteps.values().stream().mapToDouble(RunningStep::priority).max().orElse(0);
+  /**
+   * Returns the tasks of the next step, which may be none, with the priority of the first. Indexes
+   * get other steps than rollups, whose last tasks can take long.
+   */
+  private Backlog fillStep(Table table, List<Backlog> backlogs, double maxNanos) {
+    Predicate<Task> isIndex =
+        task -> table.findProjection(task.target().projectionId()) instanceof Projection.Index;
     List<Task> step = new ArrayList<>();
     double stepPriority = 0;
     double cpuNanos = 0;
     for (Backlog backlog : backlogs) {
-      if (MAX_PRIORITY_RATIO * backlog.priority < Math.max(runningPriority, stepPriority)) {
+      if (step.isEmpty()
+          ? runningSteps.values().stream()
+                  .filter(running -> MAX_PRIORITY_RATIO * running.priority >= backlog.priority())
+                  .count()
+              >= MAX_PRECEDING_STEP_COUNT
+          : MAX_PRIORITY_RATIO * backlog.priority() < stepPriority) {
         break;
       }
-      for (Task task : backlog.tasks) {
+      for (Task task : backlog.tasks()) {
+        if (isRunning(task.target())
+            || (!step.isEmpty() && isIndex.test(task) != isIndex.test(step.getFirst()))) {
+          continue;
+        }
         if (failures.getIfPresent(task.target()) == null) {
           cpuNanos += task.cpuNanos();
           if (cpuNanos > maxNanos && !step.isEmpty()) {
             return new Backlog(step, stepPriority);
           }
           step.add(task);
-          stepPriority = Math.max(stepPriority, Math.min(backlog.priority, MAX_PRIORITY));
+          stepPriority = Math.max(stepPriority, backlog.priority());
         } else if (step.isEmpty() && !isDelayed(task.target())) {
-          return new Backlog(List.of(task), 0);
+          return new Backlog(List.of(task), backlog.priority());
         }
       }
     }
@@ -290,7 +312,6 @@ final class LearnedBuilder {
           // The removal of a reserved load would discard the new part.
           if (isExpected(learned, ages, day)
               && widerIndexes.stream().noneMatch(wider -> isExpected(wider, ages, day))
-              && !isRunning(new Target(learned.id(), day))
               && Collections.disjoint(loadNumbers, reservedLoads)) {
             List<Part> sources =
                 table.getParts(Projection.BASE_ID).getDayParts(day).stream()

@@ -46,7 +46,7 @@ public final class Learner implements AutoCloseable {
     this.catalog = catalog;
     Benefits benefits = new Benefits(log);
     Advisor advisor = new Advisor(catalog, new TableSampler(client), log, benefits);
-    LearnedBuilder builder = new LearnedBuilder(catalog, client, context, benefits);
+    LearnedBuilder builder = new LearnedBuilder(catalog, client, context, benefits, log);
     threads =
         List.of(
             startLoop("learning-advisor", benefits::applyDecay, advisor::adviseTable),

@@ -7,6 +7,7 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.ingest.worker.SegmentSampler;
+import dev.skipline.ingest.worker.TaskHedger;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.PartSet;
@@ -93,6 +94,7 @@ final class TableSampler {
         firstHashes.add(first.hashes().get(index));
       }
     }
+    TaskHedger hedger = new TaskHedger();
     List<SegmentSampler.Response> responses =
         Stream.concat(
                 Stream.of(new SegmentSampler.Response(firstHashes)),
@@ -101,7 +103,17 @@ final class TableSampler {
                     .gather(
                         Gatherers.mapConcurrent(
                             Math.min(MAX_SEGMENT_COUNT, state.nodes().size()),
-                            segment -> fetchHashes(state, segment, probability, valid))))
+                            segment ->
+                                hedger.runTask(
+                                    valid,
+                                    segment.byteCount(),
+                                    () -> fetchHashes(state, segment, probability, valid),
+                                    () ->
+                                        fetchHashes(
+                                            state,
+                                            segment.withReplicas(segment.replicas().reversed()),
+                                            probability,
+                                            valid)))))
             .toList();
     for (int index = 0; index < valid.size(); index++) {
       sample.addValues(valid.get(index), concatenateHashes(responses, index));

@@ -72,9 +72,12 @@ public final class LoadWorker implements AutoCloseable {
   /** The extra thread keeps a single core busy while a build waits for its fetches. */
   private final WorkExecutor workers;
 
-  /** Has its own threads and memory, because {@code workers} wait for fetches on other nodes. */
+  /**
+   * Has its own threads and memory, and the normal CPU priority, because the {@code workers} of all
+   * other nodes wait for the fetches from this one.
+   */
   private final WorkExecutor fetchers =
-      new WorkExecutor("write-fetcher", THREAD_COUNT, MEMORY_BYTES / 4, null);
+      new WorkExecutor("write-fetcher", THREAD_COUNT, MEMORY_BYTES / 4, null, false);
 
   private final ResponseWindow unsentFetches = new ResponseWindow(MEMORY_BYTES / 4);
 
@@ -92,7 +95,8 @@ public final class LoadWorker implements AutoCloseable {
     this.client = client;
     files = new FileClient(client);
     workers =
-        new WorkExecutor("write-worker", THREAD_COUNT + 1, MEMORY_BYTES, server.getNodePool());
+        new WorkExecutor(
+            "write-worker", THREAD_COUNT + 1, MEMORY_BYTES, server.getNodePool(), true);
 
     client.getRelayRouter().serveRelays(server);
     server.registerBlocking(WriteProtocol.RENEW, this::renewSession);
@@ -120,7 +124,7 @@ public final class LoadWorker implements AutoCloseable {
         SegmentSampler.SAMPLE,
         request ->
             workers.submitTask(
-                REWRITE_DELAY,
+                Duration.ZERO,
                 SegmentSampler.MEMORY_BYTES,
                 () -> SegmentSampler.sampleSegment(store, request)));
 

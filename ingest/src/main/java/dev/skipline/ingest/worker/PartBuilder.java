@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -45,6 +46,9 @@ final class PartBuilder {
   private static final long COLOCATED_ROLLUP_BYTES = 8 << 20;
 
   private static final int MAX_COLOCATED_DAY_COUNT = 32;
+
+  /** The selection at {@code index} in {@code group}. */
+  private record Task(int projectionId, RunSet runs, BuildPlanner.Group group, int index) {}
 
   private final WriteJob job;
   private final TableSchema schema;
@@ -116,7 +120,8 @@ final class PartBuilder {
       int taskIndex = index;
       builds.startTask(
           () -> {
-            results[taskIndex] = buildSelection(projectionId, runs, group, taskIndex);
+            results[taskIndex] =
+                buildSelection(new Task(projectionId, runs, group, taskIndex), null);
             fetchedRowCount.addAndGet(results[taskIndex].fetchedRowCount());
             if (remainingCount.decrementAndGet() == 0) {
               TaskGroup manifests = new TaskGroup(4);
@@ -144,81 +149,106 @@ final class PartBuilder {
 
   /**
    * Each failed attempt excludes a node, so the attempts end at the latest when too few are left.
+   *
+   * @param slowBuilder if not null, this call hedges an attempt on that node
    */
-  private BuildResult buildSelection(
-      int projectionId, RunSet runs, BuildPlanner.Group group, int taskIndex) {
-    Selection selection = group.selections().get(taskIndex);
-    long[] slotBounds = selection.slotBounds();
-    int firstDay = group.days().getFirst();
+  private BuildResult buildSelection(Task task, @Nullable StorageNodeInfo slowBuilder) {
+    BuildPlanner.Group group = task.group;
     BucketLayout buckets = group.buckets();
     Bucket bucket =
         buckets == null
-            ? findRollupBucket(projectionId, group)
-            : new Bucket(projectionId, buckets.getBucket(taskIndex), buckets.bucketCount());
+            ? findRollupBucket(task.projectionId, group)
+            : new Bucket(task.projectionId, buckets.getBucket(task.index), buckets.bucketCount());
     while (true) {
       recovery.replaceStalledNodes();
       List<StorageNodeInfo> replicas = job.chooseReplicas(group.taskWeight(), bucket);
-      StorageNodeInfo builder = job.acquireNode(replicas);
+      StorageNodeInfo builder =
+          job.acquireNode(replicas.stream().filter(node -> !node.equals(slowBuilder)).toList());
       if (builder == null) {
+        if (slowBuilder != null) {
+          throw job.createShortageError("no other replica can build the segment");
+        }
         continue;
       }
-      WriteProtocol.LostSource lostSource = null;
-      try {
-        BuildRequest request =
-            new BuildRequest(
-                job.getWriteId(),
-                schema,
-                projectionId,
-                selection,
-                group.taskWeight(),
-                group.selections().size(),
-                isNewLoad,
-                Part.isStrayDay(firstDay) ? firstDay : null,
-                runs.findRuns(
-                    TimeSlots.toDay(slotBounds[0]),
-                    TimeSlots.toDay(slotBounds[slotBounds.length - 1] - 1),
-                    selection.lowKey(),
-                    selection.highKey()),
-                job.allocateFileIndexes(group.days().size()),
-                replicas,
-                job.getClient().getRelayRouter().getOfferedRelays());
-        List<NodeAddress> dependencies =
-            new ArrayList<>(recovery.selectReplaceable(request.runIdsByNode().keySet()));
-        replicas.forEach(replica -> dependencies.add(replica.address()));
-        BuildResult result =
-            job.awaitCall(
-                job.getClient()
-                    .call(
-                        builder.address(),
-                        WriteProtocol.BUILD,
-                        request,
-                        WriteProtocol.WORK_TIMEOUT),
-                dependencies);
-        lostSource = result.lostSource();
-        if (lostSource == null && result.failures().isEmpty()) {
-          recovery.recordBuild(request, result);
-          return result;
-        }
-        result.failures().forEach(job::excludeNode);
-      } catch (StalledNodeException _) {
-        continue;
-      } catch (SqlException failure) {
-        if (!Shuffle.isNodeFailure(failure)) {
-          throw failure;
-        }
-        job.excludeNode(new NodeFailure(builder.id(), failure.getState(), failure.getMessage()));
-      } finally {
-        job.releaseNode(builder);
-      }
-      // Sorting again needs task slots, so the builder's is released first.
-      if (lostSource != null && !recovery.tryReplaceNode(lostSource.node())) {
-        throw SqlException.of(
-            SqlState.CLUSTER_UNAVAILABLE,
-            "cannot fetch sorted rows from %s: %s",
-            lostSource.node(),
-            lostSource.reason());
+      Optional<BuildResult> result =
+          slowBuilder != null
+              ? callBuilder(task, builder, replicas)
+              : job.runHedged(
+                  task.projectionId,
+                  group.taskWeight(),
+                  () -> callBuilder(task, builder, replicas),
+                  () -> Optional.of(buildSelection(task, builder)));
+      if (result.isPresent()) {
+        return result.get();
       }
     }
+  }
+
+  /** Releases {@code builder}. The result is empty if the attempt must be repeated. */
+  private Optional<BuildResult> callBuilder(
+      Task task, StorageNodeInfo builder, List<StorageNodeInfo> replicas) {
+    BuildPlanner.Group group = task.group;
+    Selection selection = group.selections().get(task.index);
+    long[] slotBounds = selection.slotBounds();
+    int firstDay = group.days().getFirst();
+    WriteProtocol.LostSource lostSource = null;
+    try {
+      BuildRequest request =
+          new BuildRequest(
+              job.getWriteId(),
+              schema,
+              task.projectionId,
+              selection,
+              group.taskWeight(),
+              group.selections().size(),
+              isNewLoad,
+              Part.isStrayDay(firstDay) ? firstDay : null,
+              task.runs.findRuns(
+                  TimeSlots.toDay(slotBounds[0]),
+                  TimeSlots.toDay(slotBounds[slotBounds.length - 1] - 1),
+                  selection.lowKey(),
+                  selection.highKey()),
+              job.allocateFileIndexes(group.days().size()),
+              replicas,
+              job.getClient().getRelayRouter().getOfferedRelays());
+      List<NodeAddress> dependencies =
+          new ArrayList<>(recovery.selectReplaceable(request.runIdsByNode().keySet()));
+      replicas.forEach(replica -> dependencies.add(replica.address()));
+      BuildResult result =
+          job.awaitCall(
+              job.getClient()
+                  .call(
+                      builder.address(), WriteProtocol.BUILD, request, WriteProtocol.WORK_TIMEOUT),
+              dependencies);
+      lostSource = result.lostSource();
+      if (lostSource == null && result.failures().isEmpty()) {
+        recovery.recordBuild(request, result);
+        // A checksum per source node and task would fill the heap of the coordinator.
+        return Optional.of(
+            new BuildResult(
+                result.fetchedRowCount(), result.segments(), List.of(), Map.of(), null));
+      }
+      result.failures().forEach(job::excludeNode);
+    } catch (StalledNodeException _) {
+      return Optional.empty();
+    } catch (SqlException failure) {
+      if (!Shuffle.isNodeFailure(failure)) {
+        throw failure;
+      }
+      job.checkOpen();
+      job.excludeNode(new NodeFailure(builder.id(), failure.getState(), failure.getMessage()));
+    } finally {
+      job.releaseNode(builder);
+    }
+    // Sorting again needs task slots, so the builder's is released first.
+    if (lostSource != null && !recovery.tryReplaceNode(lostSource.node())) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "cannot fetch sorted rows from %s: %s",
+          lostSource.node(),
+          lostSource.reason());
+    }
+    return Optional.empty();
   }
 
   /**

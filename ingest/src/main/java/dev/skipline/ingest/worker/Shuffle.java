@@ -28,7 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +57,6 @@ public final class Shuffle {
   private final TaskGroup sorts;
   private final Map<Integer, RunSet> runsByProjection = new TreeMap<>();
   private final Map<Integer, Long> sourceBytesByNode = new HashMap<>();
-  private final SegmentAssigner assigner = new SegmentAssigner();
   private final AtomicLong rowCount = new AtomicLong();
   private RunRecovery.@Nullable Owners owners;
 
@@ -155,7 +156,8 @@ public final class Shuffle {
       QueryContext context) {
     for (SegmentRows rows : listSegments(part, loadNumbers)) {
       List<StorageNodeInfo> replicas = rankReplicas(rows.file(), state);
-      sorts.startTask(() -> sortSegment(rows.file(), rows, projectionIds, replicas), context);
+      sorts.startTask(
+          () -> addSortResult(sortSegment(rows, rows, projectionIds, replicas, true)), context);
     }
   }
 
@@ -179,41 +181,62 @@ public final class Shuffle {
       List<WriteProtocol.Derivation> derivations,
       CatalogState state,
       QueryContext context) {
-    List<SegmentRows> segments =
-        parts.stream().flatMap(part -> listSegments(part, loadNumbers).stream()).toList();
-    for (SegmentAssigner.Scan scan : assigner.assignSegments(segments, derivations.size(), state)) {
-      sorts.startTask(() -> aggregateSegments(scan, derivations, state), context);
-    }
+    PendingSegments pending =
+        new PendingSegments(
+            parts.stream().flatMap(part -> listSegments(part, loadNumbers).stream()).toList());
+    sorts.startTask(() -> runScans(pending, derivations, state), context);
   }
 
-  /** If the node fails, each segment is tried on all of its replicas. */
-  private void aggregateSegments(
-      SegmentAssigner.Scan scan, List<WriteProtocol.Derivation> derivations, CatalogState state) {
-    StorageNodeInfo node = scan.node();
-    try {
-      if (node != null && job.acquireNode(List.of(node)) != null) {
-        sortSplit(
-            node,
-            job.allocateSplitId(),
-            List.of(),
-            new AggregatedRows(scan.segments(), derivations));
-        return;
+  /** Gives each node that has a free slot its pending segments, and waits for those scans. */
+  private void runScans(
+      PendingSegments pending, List<WriteProtocol.Derivation> derivations, CatalogState state) {
+    List<CompletableFuture<List<SortResult>>> scans = new ArrayList<>();
+    while (!pending.isEmpty()
+        && scans.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
+      StorageNodeInfo node = job.acquireNode(pending.listHolders(state));
+      if (node == null) {
+        throw job.createShortageError(
+            "no replica of a segment can be read (see system.missing_files)");
       }
+      AggregatedRows scan = new AggregatedRows(pending.takeScan(node), derivations);
+      scans.add(
+          CompletableFuture.supplyAsync(
+              () -> aggregateSegments(node, scan, state), Thread::startVirtualThread));
+    }
+    scans.forEach(scan -> SqlException.joinFuture(scan).forEach(this::addSortResult));
+  }
+
+  /** Releases {@code node}. If it fails, each segment is tried on all of its replicas. */
+  private List<SortResult> aggregateSegments(
+      StorageNodeInfo node, AggregatedRows scan, CatalogState state) {
+    try {
+      return job.runHedged(
+          scan.derivations().stream().map(WriteProtocol.Derivation::projectionId).toList(),
+          scan.segments().stream().mapToLong(SegmentRows::estimatedRowCount).sum(),
+          () -> List.of(sortSplit(node, List.of(), scan)),
+          () -> aggregateSeparately(scan, state, node::equals));
     } catch (SqlException failure) {
       if (!isNodeFailure(failure)) {
         throw failure;
       }
+      return aggregateSeparately(scan, state, _ -> false);
     }
-    for (SegmentRows rows : scan.segments()) {
-      sortSegment(
-          rows.file(),
-          new AggregatedRows(List.of(rows), derivations),
-          List.of(),
-          rows.file().replicas().stream()
-              .map(state::getNode)
-              .filter(StorageNodeInfo::isLive)
-              .toList());
-    }
+  }
+
+  private List<SortResult> aggregateSeparately(
+      AggregatedRows scan, CatalogState state, Predicate<StorageNodeInfo> isAvoided) {
+    return scan.segments().stream()
+        .map(rows ->
+            sortSegment(
+                rows,
+                new AggregatedRows(List.of(rows), scan.derivations()),
+                List.of(),
+                rows.file().replicas().stream()
+                    .map(state::getNode)
+                    .filter(replica -> replica.isLive() && !isAvoided.test(replica))
+                    .toList(),
+                false))
+        .toList();
   }
 
   /**
@@ -236,42 +259,55 @@ public final class Shuffle {
     return replicas;
   }
 
-  private void sortSegment(
-      StoredFile segment,
+  /** Tries {@code replicas} in order, or with shared slots the one that is free first. */
+  private SortResult sortSegment(
+      SegmentRows segment,
       RowSource rows,
       List<Integer> projectionIds,
-      List<StorageNodeInfo> replicas) {
+      List<StorageNodeInfo> replicas,
+      boolean isHedged) {
     String reason = "";
-    for (StorageNodeInfo node : replicas) {
-      if (job.acquireNode(List.of(node)) == null) {
+    List<StorageNodeInfo> remaining = replicas;
+    while (!remaining.isEmpty()) {
+      List<StorageNodeInfo> candidates = job.sharesSlots() ? remaining : remaining.subList(0, 1);
+      StorageNodeInfo node = job.acquireNode(candidates);
+      List<StorageNodeInfo> tried = node == null ? candidates : List.of(node);
+      List<StorageNodeInfo> others =
+          remaining.stream().filter(replica -> !tried.contains(replica)).toList();
+      remaining = others;
+      if (node == null) {
         continue;
       }
       try {
-        sortSplit(node, job.allocateSplitId(), projectionIds, rows);
-        return;
+        return isHedged
+            ? job.runHedged(
+                projectionIds,
+                segment.estimatedRowCount(),
+                () -> sortSplit(node, projectionIds, rows),
+                () -> sortSegment(segment, rows, projectionIds, others, false))
+            : sortSplit(node, projectionIds, rows);
       } catch (SqlException failure) {
         if (!isNodeFailure(failure)) {
           throw failure;
         }
-        new FileClient(job.getClient()).reportSuspectedFile(node.address(), segment.id());
-
+        job.checkOpen();
+        new FileClient(job.getClient()).reportSuspectedFile(node.address(), segment.file().id());
         reason = ": " + failure.getMessage();
       }
     }
     throw job.createShortageError(
         "no replica of segment "
-            + segment.id()
+            + segment.file().id()
             + " can be read (see system.missing_files)"
             + reason);
   }
 
-  private void sortSplit(
-      StorageNodeInfo node, int splitId, List<Integer> projectionIds, RowSource source) {
-    addSortResult(
-        callSort(
-            node,
-            new SortRequest(job.getWriteId(), splitId, schema, projectionIds, source),
-            List.of(node.address())));
+  private SortResult sortSplit(
+      StorageNodeInfo node, List<Integer> projectionIds, RowSource source) {
+    return callSort(
+        node,
+        new SortRequest(job.getWriteId(), job.allocateSplitId(), schema, projectionIds, source),
+        List.of(node.address()));
   }
 
   private SortResult callSort(

@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs write tasks at low CPU priority, on a fixed number of threads and within a memory limit. A
- * task also waits while the node's pool is full.
+ * Runs write tasks on a fixed number of threads and within a memory limit. A task also waits while
+ * the node's pool is full.
  */
 final class WorkExecutor implements AutoCloseable, MemoryHolder {
   private static final long POLL_MILLIS = 20;
@@ -42,8 +42,15 @@ final class WorkExecutor implements AutoCloseable, MemoryHolder {
   /** No task starts before this time. */
   private volatile long resumeNanos = startNanos;
 
-  WorkExecutor(String name, int threadCount, long memoryBytes, @Nullable MemoryBudget nodePool) {
-
+  /**
+   * @param isBackground whether the threads have a low CPU priority
+   */
+  WorkExecutor(
+      String name,
+      int threadCount,
+      long memoryBytes,
+      @Nullable MemoryBudget nodePool,
+      boolean isBackground) {
     this.threadCount = threadCount;
     ThreadFactory factory = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
     threads =
@@ -51,7 +58,9 @@ final class WorkExecutor implements AutoCloseable, MemoryHolder {
             threadCount,
             worker ->
                 factory.newThread(() -> {
-                  ThreadPriority.lowerCurrentThread();
+                  if (isBackground) {
+                    ThreadPriority.lowerCurrentThread();
+                  }
                   worker.run();
                 }));
     memory = new MemoryBudget(name, memoryBytes, nodePool);

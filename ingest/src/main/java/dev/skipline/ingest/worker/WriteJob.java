@@ -33,12 +33,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -46,6 +45,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,11 +99,16 @@ public final class WriteJob implements AutoCloseable {
   private final Thread renewer;
   private final Object refreshLock = new Object();
   private volatile NodeView nodes;
+  private volatile boolean isClosed;
+
+  private NodeSlots slots = new NodeSlots();
+  private double priority;
+
+  /** Null unless the write {@linkplain #shareSlots shares its slots}. */
+  private @Nullable TaskHedger hedger;
 
   // Guarded by this.
-  private final Map<Integer, Integer> runningCounts = new HashMap<>();
-  private final Map<Integer, Integer> assignedCounts = new HashMap<>();
-  private boolean isClosed;
+  private final Set<CompletableFuture<StorageNodeInfo>> slotRequests = new HashSet<>();
 
   /**
    * Begins a write.
@@ -134,6 +139,26 @@ public final class WriteJob implements AutoCloseable {
   /** Makes the write give up on a node within two seconds of silence, if it has others. */
   public void detectStalls() {
     stallDetector = StallDetector.createForLoad(client);
+  }
+
+  /**
+   * Makes the write compete for {@code sharedSlots} with others, and avoid slow nodes. Call it
+   * before any task starts.
+   */
+  public void shareSlots(NodeSlots sharedSlots, double newPriority) {
+    slots = sharedSlots;
+    priority = newPriority;
+    hedger = new TaskHedger();
+  }
+
+  boolean sharesSlots() {
+    return hedger != null;
+  }
+
+  /** Runs {@code primary}, as by {@link TaskHedger#runTask} if the write shares its slots. */
+  <R extends @Nullable Object> R runHedged(
+      Object kind, long weight, Supplier<R> primary, Supplier<R> backup) {
+    return hedger == null ? primary.get() : hedger.runTask(kind, weight, primary, backup);
   }
 
   /** Sets {@link WriteProtocol.Session#maxCpuNanos}, before any task starts. */
@@ -198,10 +223,11 @@ public final class WriteJob implements AutoCloseable {
     for (StorageNodeInfo node = reserveNode(candidates);
         node != null;
         node = reserveNode(candidates)) {
-      if (capacities.containsKey(node.id())) {
-        return node;
-      }
       try {
+        checkOpen();
+        if (capacities.containsKey(node.id())) {
+          return node;
+        }
         Capacity capacity =
             awaitCall(
                 client.call(node.address(), WriteProtocol.RENEW, session, RENEWAL_INTERVAL),
@@ -213,7 +239,7 @@ public final class WriteJob implements AutoCloseable {
         return node;
       } catch (SqlException failure) {
         releaseNode(node);
-        Cancellation.checkCurrent();
+        checkOpen();
         excludeNode(new NodeFailure(node.id(), failure.getState(), failure.getMessage()));
       }
     }
@@ -279,55 +305,67 @@ public final class WriteJob implements AutoCloseable {
     return stalledNodes;
   }
 
-  private synchronized void recordCapacity(StorageNodeInfo node, Capacity capacity) {
+  private void recordCapacity(StorageNodeInfo node, Capacity capacity) {
     capacities.put(node.id(), capacity);
-    notifyAll();
+    slots.setSlotCount(node, countSlots(capacity.threadCount()));
   }
 
-  private synchronized @Nullable StorageNodeInfo reserveNode(List<StorageNodeInfo> candidates) {
-    while (!isClosed) {
-      List<StorageNodeInfo> usable =
-          candidates.stream().filter(node -> !failures.containsKey(node.id())).toList();
-      if (usable.isEmpty()) {
-        return null;
-      }
-      StorageNodeInfo chosen =
-          usable.stream()
-              .filter(node -> runningCounts.getOrDefault(node.id(), 0) < getTaskLimit(node))
-              .min(
-                  Comparator.<StorageNodeInfo>comparingInt(
-                          node -> runningCounts.getOrDefault(node.id(), 0))
-                      .thenComparingInt(node -> assignedCounts.getOrDefault(node.id(), 0)))
-              .orElse(null);
-      if (chosen != null) {
-        runningCounts.merge(chosen.id(), 1, Integer::sum);
-        assignedCounts.merge(chosen.id(), 1, Integer::sum);
-        contactedNodes.add(chosen.address());
-        return chosen;
+  /** More tasks than threads overlap transfers with computation. */
+  private int countSlots(int threadCount) {
+    if (sharesSlots()) {
+      return threadCount + Math.ceilDiv(threadCount, 2);
+    }
+    return (isBackground ? Math.ceilDiv(threadCount, 2) : threadCount) + 1;
+  }
+
+  private @Nullable StorageNodeInfo reserveNode(List<StorageNodeInfo> candidates) {
+    while (true) {
+      checkOpen();
+      CompletableFuture<StorageNodeInfo> request;
+      synchronized (this) {
+        if (isClosed) {
+          continue;
+        }
+        List<StorageNodeInfo> usable =
+            candidates.stream().filter(node -> !failures.containsKey(node.id())).toList();
+        if (usable.isEmpty()) {
+          return null;
+        }
+        request = slots.requestSlot(usable, priority, getWriteId());
+        slotRequests.add(request);
       }
       try {
-        wait();
+        request.get();
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
-        break;
+      } catch (CancellationException | ExecutionException _) {
+        // A candidate has failed, or the write has ended.
+      }
+      synchronized (this) {
+        slotRequests.remove(request);
+        if (!request.cancel(false)) {
+          StorageNodeInfo node = request.join();
+          contactedNodes.add(node.address());
+          return node;
+        }
       }
     }
-    throw SqlException.of(SqlState.QUERY_CANCELED, "write %d was aborted", getWriteId());
   }
 
-  /** One task more than threads overlaps transfers with computation. */
-  private int getTaskLimit(StorageNodeInfo node) {
-    Capacity capacity = capacities.get(node.id());
-    if (capacity == null) {
-      return 1;
+  /** Throws if the write has ended, or if the calling task has been cancelled. */
+  void checkOpen() {
+    Cancellation.checkCurrent();
+    if (isClosed || Thread.currentThread().isInterrupted()) {
+      throw SqlException.of(SqlState.QUERY_CANCELED, "write %d was aborted", getWriteId());
     }
-
-    return isBackground ? Math.ceilDiv(capacity.threadCount(), 2) + 1 : capacity.threadCount() + 1;
   }
 
-  synchronized void releaseNode(StorageNodeInfo node) {
-    runningCounts.merge(node.id(), -1, Integer::sum);
-    notifyAll();
+  private synchronized void cancelSlotRequests() {
+    slotRequests.forEach(request -> request.cancel(false));
+  }
+
+  void releaseNode(StorageNodeInfo node) {
+    slots.releaseSlot(node);
   }
 
   /**
@@ -359,7 +397,7 @@ public final class WriteJob implements AutoCloseable {
           failure.nodeId(),
           failure.message());
     }
-    notifyAll();
+    cancelSlotRequests();
   }
 
   /** Returns the table in the latest known state; null if it is dropped. */
@@ -518,7 +556,7 @@ public final class WriteJob implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    notifyAll();
+    cancelSlotRequests();
     renewer.interrupt();
     catalog.abortWrite(getWriteId());
   }

@@ -16,7 +16,7 @@ class WorkExecutorTest {
     MemoryBudget nodePool = MemoryBudget.createNodePool("node", 150);
     MemoryBudget query = new MemoryBudget("query", 100, nodePool.createChildPool(100));
     query.reserveBytes(100);
-    try (WorkExecutor executor = new WorkExecutor("test", 4, 100, nodePool)) {
+    try (WorkExecutor executor = new WorkExecutor("test", 4, 100, nodePool, true)) {
       CompletableFuture<Long> task =
           executor.submitTask(Duration.ZERO, 80, nodePool::getReservedBytes);
       Thread.sleep(100);
@@ -31,7 +31,7 @@ class WorkExecutorTest {
   void startsTasksByRankWithinTheMemoryLimit() {
     List<String> names = new CopyOnWriteArrayList<>();
     CompletableFuture<Boolean> gate = new CompletableFuture<>();
-    try (WorkExecutor executor = new WorkExecutor("test", 4, 100, null)) {
+    try (WorkExecutor executor = new WorkExecutor("test", 4, 100, null, true)) {
       var _ = executor.submitTask(Duration.ZERO, 1000, gate::join);
       CompletableFuture<Boolean> rewrite =
           executor.submitTask(Duration.ofHours(1), 60, () -> names.add("rewrite"));

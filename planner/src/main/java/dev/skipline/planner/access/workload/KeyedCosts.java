@@ -1,6 +1,7 @@
 package dev.skipline.planner.access.workload;
 
 import com.google.common.collect.Maps;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.LearningSettings;
@@ -10,6 +11,7 @@ import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.access.KeyLists;
 import dev.skipline.planner.access.KeyedPlan;
+import dev.skipline.planner.access.WindowedPredicate;
 import dev.skipline.planner.access.workload.ReadCosts.Scan;
 import dev.skipline.planner.access.workload.WorkloadLog.ProjectionUsage;
 import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
@@ -68,6 +70,10 @@ final class KeyedCosts {
                 * Math.min(
                     (double) totals.readRowCount(),
                     scans.stream().mapToDouble(Scan::rowCount).sum());
+    // A refused or cancelled grouping has reported only a part of its cost.
+    if (WindowedPredicate.of(table, query.predicate()).remainder().equals(Expression.TRUE)) {
+      savedNanos = Math.max(savedNanos, SAVED_ROW_NANOS * totals.abortedRowCount());
+    }
     List<TemplateUsage> usages = new ArrayList<>();
     // A lookup reads few of its rows, and the index of its grouping key would read all of them.
     boolean isLookup =
