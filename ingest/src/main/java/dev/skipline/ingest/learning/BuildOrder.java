@@ -78,11 +78,11 @@ final class BuildOrder {
     List<LookupTemplate> builtIndexes =
         Footprint.listFootprints(table, rowCounts).stream()
             .filter(other ->
-                other.learned().id() != learned.id()
-                    && other.learned().projection() instanceof Projection.Index
+                other.learned().projection() instanceof Projection.Index
                     && other.isBuilt()
                     && AgeClasses.countClasses(other.learned()) > ageClass)
             .map(other -> LookupTemplate.of(table.schema(), table.getIndex(other.learned().id())))
+            .filter(other -> !other.coversTemplate(template))
             .toList();
     double savedNanos =
         usages.get().stream()

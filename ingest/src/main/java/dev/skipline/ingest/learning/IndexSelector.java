@@ -267,10 +267,10 @@ record IndexSelector(
   }
 
   /**
-   * Returns the other learned indexes that have the key and columns of an automatic {@code
-   * learned}.
+   * Returns the wider learned indexes that are to cover all days of an automatic {@code learned}.
+   * One with fewer days replaces none of them, since a keyed grouping reads only one index.
    */
-  static List<LearnedProjection> listWiderIndexes(Table table, LearnedProjection learned) {
+  static List<LearnedProjection> listSuccessors(Table table, LearnedProjection learned) {
     if (!(learned.projection() instanceof Projection.Index index)
         || learned.mode() != LearnedProjection.Mode.AUTOMATIC) {
       return List.of();
@@ -279,6 +279,7 @@ record IndexSelector(
     return table.learnedProjections().stream()
         .filter(other ->
             !other.isBanned()
+                && other.dayCount() >= learned.dayCount()
                 && other.projection() instanceof Projection.Index otherIndex
                 && otherIndex.includedColumnIds().size() > index.includedColumnIds().size()
                 && LookupTemplate.of(table.schema(), otherIndex).coversTemplate(template))
@@ -288,9 +289,7 @@ record IndexSelector(
   /** Whether a wider index has the days of {@code learned}, which can then be dropped. */
   static boolean isSuperseded(Table table, LearnedProjection learned) {
     Set<Integer> days = table.getParts(learned.id()).getPartsByDay().keySet();
-    return listWiderIndexes(table, learned).stream()
-        .anyMatch(wider ->
-            wider.dayCount() >= learned.dayCount()
-                && table.getParts(wider.id()).getPartsByDay().keySet().containsAll(days));
+    return listSuccessors(table, learned).stream()
+        .anyMatch(wider -> table.getParts(wider.id()).getPartsByDay().keySet().containsAll(days));
   }
 }

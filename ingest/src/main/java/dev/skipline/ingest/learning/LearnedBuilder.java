@@ -292,6 +292,7 @@ final class LearnedBuilder {
   private List<Task> listTasks(CatalogState state, Table table, Footprint footprint) {
     LearnedProjection learned = footprint.learned();
     if (learned.isBanned()
+        || !IndexSelector.listSuccessors(table, learned).isEmpty()
         || (learned.projection() instanceof Projection.Rollup rollup && rollup.isOutdated())) {
       return List.of();
     }
@@ -304,15 +305,12 @@ final class LearnedBuilder {
     double predictedNanos = Math.max(rowNanos, benefits.predictBuildNanos(learned));
     AgeClasses ages = new AgeClasses(table);
     Set<Long> reservedLoads = state.collectReservedLoads();
-    List<LearnedProjection> widerIndexes = IndexSelector.listWiderIndexes(table, learned);
     List<Task> tasks = new ArrayList<>();
     LoadCoverage.of(table, learned.id())
         .missingLoadsByDay()
         .forEach((day, loadNumbers) -> {
           // The removal of a reserved load would discard the new part.
-          if (isExpected(learned, ages, day)
-              && widerIndexes.stream().noneMatch(wider -> isExpected(wider, ages, day))
-              && Collections.disjoint(loadNumbers, reservedLoads)) {
+          if (isExpected(learned, ages, day) && Collections.disjoint(loadNumbers, reservedLoads)) {
             List<Part> sources =
                 table.getParts(Projection.BASE_ID).getDayParts(day).stream()
                     .filter(part -> !Collections.disjoint(loadNumbers, part.loadNumbers()))

@@ -27,6 +27,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -228,6 +229,46 @@ class IndexSelectorTest {
     assertThat(selectTemplates()).isEmpty();
     addQueries(2, 2, createTemplate(ACCOUNT, KIND));
     assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT, KIND));
+  }
+
+  /** Returns the priority of each age class of an index that lacks {@code rowCount} rows a day. */
+  private List<Double> listPriorities(LearnedProjection index, long rowCount, double rowNanos) {
+    List<BuildStep.Task> tasks =
+        IntStream.range(DAY_COUNT - index.dayCount(), DAY_COUNT)
+            .mapToObj(day ->
+                new BuildStep.Task(
+                    new BuildStep.Target(index.id(), day),
+                    List.of(),
+                    Set.of(1L),
+                    rowCount,
+                    rowCount * rowNanos))
+            .toList();
+    return new BuildOrder(table, _ -> 0, () -> usages)
+        .divideTasks(index, tasks).stream().map(BuildOrder.Backlog::priority).toList();
+  }
+
+  @Test
+  void newestDaysOfACostlyIndexAreBuiltFirstByLoggedDemandAlone() {
+    LearnedProjection costly = addIndex(createTemplate(ACCOUNT, AMOUNT), 8, Mode.AUTOMATIC);
+    LearnedProjection cheap = addIndex(createTemplate(DEVICE), 4, Mode.AUTOMATIC);
+    addQueries(100, 10, createTemplate(DEVICE));
+    addQueries(100, 1, createTemplate(ACCOUNT, AMOUNT));
+    usages.getLast().dayNanos()[0] = 1e12;
+    assertThat(listPriorities(cheap, DAY_ROW_COUNT, 200).getFirst())
+        .isStrictlyBetween(
+            listPriorities(costly, DAY_ROW_COUNT, 1000).getLast(),
+            listPriorities(costly, DAY_ROW_COUNT, 1000).getFirst());
+    assertThat(listPriorities(cheap, DAY_ROW_COUNT / 100, 200))
+        .containsExactly(BuildOrder.NEW_LOAD_PRIORITY);
+  }
+
+  @Test
+  void widerIndexWithFewerDaysLeavesThemToTheNarrowOneToo() {
+    LearnedProjection narrow = addIndex(createTemplate(ACCOUNT), 8, Mode.AUTOMATIC);
+    addIndex(createTemplate(ACCOUNT, AMOUNT), 4, Mode.AUTOMATIC);
+    assertThat(IndexSelector.listSuccessors(table, narrow)).isEmpty();
+    LearnedProjection successor = addIndex(createTemplate(ACCOUNT, KIND), 8, Mode.AUTOMATIC);
+    assertThat(IndexSelector.listSuccessors(table, narrow)).containsExactly(successor);
   }
 
   @Test

@@ -95,7 +95,10 @@ public record KeyedPlan(
     }
     return candidates.stream()
         .filter(KeyedPlan::hasEqualBuckets)
-        .min(Comparator.comparingLong(candidate -> pruner.estimateRows(candidate.otherReads)))
+        .min(
+            Comparator.<KeyedPlan>comparingLong(
+                    candidate -> pruner.estimateRows(candidate.otherReads))
+                .thenComparingInt(candidate -> candidate.index.includedColumnIds().size()))
         .filter(candidate -> candidate.isCheaper(query, pruner, plan))
         .orElse(null);
   }
