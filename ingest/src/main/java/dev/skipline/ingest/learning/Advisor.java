@@ -25,9 +25,12 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -264,8 +267,13 @@ final class Advisor {
       applyDrop(cachedTable, redundant, "redundant");
     }
     boolean hasChanged = redundant != null;
+    Set<Object> admittedKeys = new HashSet<>();
     for (Candidate candidate : selection.candidates()) {
-      hasChanged |= admitCandidate(candidate);
+      Object key = candidate.template() instanceof LookupTemplate index ? index.key() : candidate;
+      if (!admittedKeys.contains(key) && admitCandidate(candidate)) {
+        admittedKeys.add(key);
+        hasChanged = true;
+      }
     }
     return hasChanged;
   }
@@ -290,17 +298,23 @@ final class Advisor {
       RollupSelector.Selection rollups =
           RollupSelector.selectRollups(table, appraiser, sampleExpressions, usages, capacity);
       List<Candidate> candidates = new ArrayList<>(rollups.candidates());
-      candidates.addAll(
-          new IndexSelector(
-                  table,
-                  appraiser.withMaxBytes(capacity.byteCount()),
-                  sampleExpressions,
-                  budgetBytes,
-                  benefits::getSavedNanos,
-                  (index, queryCount) ->
-                      indexForecast.predictFactor(
-                          index, queryCount, state.learning().halfLifeMillis()))
-              .selectIndexes(usages));
+      // An index that would displace other projections is tried before one that fits beside them.
+      for (double maxBytes :
+          DoubleStream.of(budgetBytes / 2, Math.min(budgetBytes / 2, capacity.byteCount()))
+              .distinct()
+              .toArray()) {
+        candidates.addAll(
+            new IndexSelector(
+                    table,
+                    appraiser.withMaxBytes(maxBytes),
+                    sampleExpressions,
+                    budgetBytes,
+                    benefits::getSavedNanos,
+                    (index, queryCount) ->
+                        indexForecast.predictFactor(
+                            index, queryCount, state.learning().halfLifeMillis()))
+                .selectIndexes(usages));
+      }
       return new RollupSelector.Selection(
           candidates, rollups.savedNanosById(), rollups.redundant());
     }

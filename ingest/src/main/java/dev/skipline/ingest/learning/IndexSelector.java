@@ -214,8 +214,8 @@ record IndexSelector(
   }
 
   /**
-   * Chooses among more days of an index, a first or wider index, and a locator for the days that a
-   * wide one lacks.
+   * Chooses among more days of an index, a first or wider index, and for the days that a wide one
+   * lacks, a locator or an index for their costliest template.
    */
   private @Nullable Candidate selectCandidate(
       LookupDemand demand, List<Step> widenings, double byteNanos) {
@@ -226,8 +226,15 @@ record IndexSelector(
             .reduce(demand.findWidestIndex().template(), (_, wider) -> wider);
     List<LookupDemand.Index> options = new ArrayList<>(demand.indexes);
     options.removeIf(index -> index.learned() == null);
-    for (LookupTemplate template :
-        options.isEmpty() ? List.of(widened) : List.of(widened, demand.locator)) {
+    List<LookupTemplate> templates = new ArrayList<>(List.of(widened));
+    if (!options.isEmpty()) {
+      templates.add(demand.locator);
+      demand.listTemplates().stream()
+          .filter(demand.findWidestIndex().template()::coversTemplate)
+          .limit(1)
+          .forEach(templates::add);
+    }
+    for (LookupTemplate template : templates) {
       if (options.stream().noneMatch(index -> index.template().equals(template))) {
         options.add(new LookupDemand.Index(template, null));
       }

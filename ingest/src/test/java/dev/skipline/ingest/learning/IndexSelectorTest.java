@@ -221,6 +221,15 @@ class IndexSelectorTest {
   }
 
   @Test
+  void daysBeyondAWideIndexGetANarrowOneForTheirCostliestTemplate() {
+    budgetRowBytes = 50;
+    addIndex(createTemplate(ACCOUNT, KIND, DEVICE, AMOUNT, NOTE, PAYLOAD), 4, Mode.AUTOMATIC);
+    addQueries(100, 10, createTemplate(ACCOUNT));
+    addQueries(100, 10_000, createTemplate(ACCOUNT, KIND));
+    assertThat(selectTemplates()).containsExactly(createTemplate(ACCOUNT, KIND));
+  }
+
+  @Test
   void narrowIndexIsNotExtendedShortlyBeforeAWiderOneIsRepaid() {
     addIndex(createTemplate(ACCOUNT), 4, Mode.AUTOMATIC);
     addQueries(4, 5, createTemplate(ACCOUNT));

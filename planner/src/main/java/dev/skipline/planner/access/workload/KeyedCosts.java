@@ -2,7 +2,6 @@ package dev.skipline.planner.access.workload;
 
 import com.google.common.collect.Maps;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
@@ -17,10 +16,10 @@ import dev.skipline.planner.access.workload.WorkloadLog.ProjectionUsage;
 import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.Table;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Estimates what a {@link KeyedPlan} would save or has saved for one grouping. The constants are
@@ -55,14 +54,19 @@ final class KeyedCosts {
         savings.merge(index.id(), SAVED_ROW_NANOS * scan.rowCount(), Double::sum);
       }
     }
-    if (!savings.isEmpty()) {
-      savings.keySet().removeIf(id -> !table.isLearned(id));
-      return new WorkloadLog.Report(
-          List.of(),
-          Map.copyOf(Maps.transformValues(savings, nanos -> new ProjectionUsage(1, nanos))));
-    }
     List<Scan> baseScans =
         scans.stream().filter(scan -> scan.getPart().projectionId() == Projection.BASE_ID).toList();
+    if (!savings.isEmpty()) {
+      savings.keySet().removeIf(id -> !table.isLearned(id));
+      // The rows that the index lacks went through the exchange one by one.
+      return new WorkloadLog.Report(
+          listUsages(
+              query,
+              baseScans,
+              SAVED_ROW_NANOS * baseScans.stream().mapToDouble(Scan::rowCount).sum(),
+              settings),
+          Map.copyOf(Maps.transformValues(savings, nanos -> new ProjectionUsage(1, nanos))));
+    }
     double savedNanos =
         totals.cpuNanos()
             + EXCHANGE_BYTE_NANOS * totals.exchangeBytes()
@@ -74,23 +78,30 @@ final class KeyedCosts {
     if (WindowedPredicate.of(table, query.predicate()).remainder().equals(Expression.TRUE)) {
       savedNanos = Math.max(savedNanos, SAVED_ROW_NANOS * totals.abortedRowCount());
     }
-    List<TemplateUsage> usages = new ArrayList<>();
     // A lookup reads few of its rows, and the index of its grouping key would read all of them.
     boolean isLookup =
         totals.abortedRowCount() == 0
             && !KeyLists.countKeys(plan.indexFilter()).isEmpty()
             && KeyedPlan.MAX_CHEAP_ROW_RATIO * totals.readRowCount()
                 < baseScans.stream().mapToDouble(Scan::rowCount).sum();
-    if (savedNanos >= settings.getMinReadNanos() && !baseScans.isEmpty() && !isLookup) {
-      for (ColumnReference key : KeyedPlan.listKeys(table.schema(), groups)) {
-        LookupTemplate template =
-            LookupTemplate.of(
-                table.schema(),
-                key,
-                AccessPlanner.collectColumnIds(new Filter.Residual(query.predicate()), groups));
-        usages.add(LookupCosts.createUsage(table, template, baseScans, savedNanos));
-      }
+    return new WorkloadLog.Report(
+        isLookup ? List.of() : listUsages(query, baseScans, savedNanos, settings), Map.of());
+  }
+
+  /** Returns a usage for each key whose index would have saved {@code savedNanos}. */
+  private static List<TemplateUsage> listUsages(
+      TableQuery query, List<Scan> baseScans, double savedNanos, LearningSettings settings) {
+    if (baseScans.isEmpty() || savedNanos < settings.getMinReadNanos()) {
+      return List.of();
     }
-    return new WorkloadLog.Report(usages, Map.of());
+    Table table = query.table();
+    ScanOutput.Groups groups = (ScanOutput.Groups) query.output();
+    Set<Integer> columnIds =
+        AccessPlanner.collectColumnIds(new Filter.Residual(query.predicate()), groups);
+    return KeyedPlan.listKeys(table.schema(), groups).stream()
+        .map(key ->
+            LookupCosts.createUsage(
+                table, LookupTemplate.of(table.schema(), key, columnIds), baseScans, savedNanos))
+        .toList();
   }
 }
