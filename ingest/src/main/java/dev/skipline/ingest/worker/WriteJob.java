@@ -29,6 +29,8 @@ import dev.skipline.rpc.RpcMethod;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ReferenceSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -108,7 +110,8 @@ public final class WriteJob implements AutoCloseable {
   private @Nullable TaskHedger hedger;
 
   // Guarded by this.
-  private final Set<CompletableFuture<StorageNodeInfo>> slotRequests = new HashSet<>();
+  private final ReferenceSet<CompletableFuture<StorageNodeInfo>> slotRequests =
+      new ReferenceOpenHashSet<>();
 
   /**
    * Begins a write.

@@ -45,7 +45,7 @@ final class KeyedCosts {
       ReadCosts.Totals totals,
       LearningSettings settings) {
     Table table = query.table();
-    if (!(query.output() instanceof ScanOutput.Groups groups) || !plan.listIndexPlans().isEmpty()) {
+    if (!(query.output() instanceof ScanOutput.Groups) || !plan.listIndexPlans().isEmpty()) {
       return WorkloadLog.Report.EMPTY;
     }
     Map<Integer, Double> savings = new HashMap<>();
@@ -76,7 +76,7 @@ final class KeyedCosts {
                     scans.stream().mapToDouble(Scan::rowCount).sum());
     // A refused or cancelled grouping has reported only a part of its cost.
     if (WindowedPredicate.of(table, query.predicate()).remainder().equals(Expression.TRUE)) {
-      savedNanos = Math.max(savedNanos, SAVED_ROW_NANOS * totals.abortedRowCount());
+      savedNanos = Math.max(savedNanos, SAVED_ROW_NANOS * (double) totals.abortedRowCount());
     }
     // A lookup reads few of its rows, and the index of its grouping key would read all of them.
     boolean isLookup =
