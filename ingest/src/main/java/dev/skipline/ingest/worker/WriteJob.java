@@ -29,8 +29,6 @@ import dev.skipline.rpc.RpcMethod;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
-import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
-import it.unimi.dsi.fastutil.objects.ReferenceSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,7 +37,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -109,9 +106,8 @@ public final class WriteJob implements AutoCloseable {
   /** Null unless the write {@linkplain #shareSlots shares its slots}. */
   private @Nullable TaskHedger hedger;
 
-  // Guarded by this.
-  private final ReferenceSet<CompletableFuture<StorageNodeInfo>> slotRequests =
-      new ReferenceOpenHashSet<>();
+  /** Completes when a node fails or the write ends, and is then replaced. Guarded by this. */
+  private CompletableFuture<Empty> nextChange = new CompletableFuture<>();
 
   /**
    * Begins a write.
@@ -325,6 +321,7 @@ public final class WriteJob implements AutoCloseable {
     while (true) {
       checkOpen();
       CompletableFuture<StorageNodeInfo> request;
+      CompletableFuture<Empty> change;
       synchronized (this) {
         if (isClosed) {
           continue;
@@ -335,22 +332,19 @@ public final class WriteJob implements AutoCloseable {
           return null;
         }
         request = slots.requestSlot(usable, priority, getWriteId());
-        slotRequests.add(request);
+        change = nextChange;
       }
       try {
-        request.get();
+        CompletableFuture.anyOf(request, change).get();
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
-      } catch (CancellationException | ExecutionException _) {
-        // A candidate has failed, or the write has ended.
+      } catch (ExecutionException impossible) {
+        throw new IllegalStateException(impossible);
       }
-      synchronized (this) {
-        slotRequests.remove(request);
-        if (!request.cancel(false)) {
-          StorageNodeInfo node = request.join();
-          contactedNodes.add(node.address());
-          return node;
-        }
+      if (!request.cancel(false)) {
+        StorageNodeInfo node = request.join();
+        contactedNodes.add(node.address());
+        return node;
       }
     }
   }
@@ -363,8 +357,9 @@ public final class WriteJob implements AutoCloseable {
     }
   }
 
-  private synchronized void cancelSlotRequests() {
-    slotRequests.forEach(request -> request.cancel(false));
+  private synchronized void signalChange() {
+    nextChange.complete(Empty.INSTANCE);
+    nextChange = new CompletableFuture<>();
   }
 
   void releaseNode(StorageNodeInfo node) {
@@ -400,7 +395,7 @@ public final class WriteJob implements AutoCloseable {
           failure.nodeId(),
           failure.message());
     }
-    cancelSlotRequests();
+    signalChange();
   }
 
   /** Returns the table in the latest known state; null if it is dropped. */
@@ -559,7 +554,7 @@ public final class WriteJob implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    cancelSlotRequests();
+    signalChange();
     renewer.interrupt();
     catalog.abortWrite(getWriteId());
   }
