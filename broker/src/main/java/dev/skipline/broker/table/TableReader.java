@@ -1,5 +1,8 @@
 package dev.skipline.broker.table;
 
+import java.util.function.Function;
+import dev.skipline.engine.plan.GroupSelection;
+import dev.skipline.engine.aggregate.GroupFilter;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.cache.GroupCollector;
@@ -270,6 +273,12 @@ public final class TableReader {
   private Optional<List<Batch>> readTopGroups(
       GroupQuery groupQuery, RollupPlan rollups, List<PartRead> reads) {
     TopGroupsQuery top = TopGroupsQuery.matchQuery(groupQuery);
+    if (top != null && top.hasMinimumCount()) {
+      return readTopGroups(top.removeHaving().query(), rollups, reads)
+          .map(new GroupFilter(groupQuery.selection().conjuncts())::selectGroups);
+    }
+    Function<Expression, List<Batch>> restrictedReader =
+        restriction -> readRestrictedGroups(restriction, groupQuery.selection());
     if (top != null) {
       if (groupQuery.groups().aggregates().stream().allMatch(AggregateStates::isCompact)
           && isSmallSeries(reads)) {
@@ -282,13 +291,12 @@ public final class TableReader {
               rollups,
               reads,
               top,
-              this::readOtherGroups,
-              this::readRestrictedGroups)
+              this::readOtherGroups, restrictedReader)
           .readGroups();
     }
     return rollups.steps().isEmpty()
         ? new ExtremeRowGroupsReader(
-                scanner, history, reads, query.predicate(), groupQuery, this::readRestrictedGroups)
+                scanner, history, reads, query.predicate(), groupQuery, restrictedReader)
             .readGroups()
         : Optional.empty();
   }
@@ -299,10 +307,10 @@ public final class TableReader {
         context.isPruningEnabled());
   }
 
-  private List<Batch> readRestrictedGroups(Expression restriction) {
+  private List<Batch> readRestrictedGroups(Expression restriction, GroupSelection selection) {
     Expression predicate = Expressions.combineConjuncts(List.of(query.predicate(), restriction));
     return collectGroups(
-        new TableQuery(query.table(), predicate, query.output(), query.groupSelection()), false);
+        new TableQuery(query.table(), predicate, query.output(), selection), false);
   }
 
   /** Returns the final batches of an auxiliary query, whatever their size. */

@@ -1,5 +1,9 @@
 package dev.skipline.broker.topgroups;
 
+import dev.skipline.engine.plan.GroupSelection;
+import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.filter.Filter;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
@@ -45,6 +49,33 @@ public record TopGroupsQuery(GroupQuery query, AggregateCall call) {
     return isExactSum || call.function() == AggregateFunction.COUNT
         ? new TopGroupsQuery(query, call)
         : null;
+  }
+
+  /**
+   * Whether HAVING is only a lower bound on the count that orders the groups. The groups that pass
+   * it then precede all others, so it can be applied to the first groups of {@link #removeHaving}.
+   */
+  public boolean hasMinimumCount() {
+    List<Expression> conjuncts = query.selection().conjuncts();
+    return call.function() == AggregateFunction.COUNT
+        && !conjuncts.isEmpty()
+        && conjuncts.stream().allMatch(this::isMinimumCount);
+  }
+
+  private boolean isMinimumCount(Expression conjunct) {
+    return FilterTranslator.translate(conjunct)
+            instanceof Filter.InDomain(var column, LongDomain counts)
+        && column.column() == query.selection().order().getFirst().column()
+        && counts.getRangeCount() == 1
+        && counts.contains(Long.MAX_VALUE);
+  }
+
+  public TopGroupsQuery removeHaving() {
+    GroupSelection selection = query.selection();
+    return new TopGroupsQuery(
+        new GroupQuery(
+            query.groups(), new GroupSelection(List.of(), selection.order(), selection.limit())),
+        call);
   }
 
   /** Identifies the queries that probably suit the same plan. */

@@ -30,9 +30,14 @@ public final class DenseAggregator {
   /** Keeps replicated states within the L1 cache. */
   private static final int MAX_REPLICATED_SLOTS = 1024;
 
-  private static final int MAX_CODE_COUNT = 1 << 17;
+  private static final int MAX_CODE_COUNT = 1 << 18;
   private static final int MIN_ROW_COUNT = 128;
-  private static final int MIN_ROWS_PER_CODE = 4;
+
+  /** The keys and states of so many codes stay in the CPU cache while they are merged. */
+  private static final int MERGED_CODE_COUNT = 4096;
+
+  /** Clearing and searching this many slots costs as much as a row saves by its slot. */
+  private static final int MAX_CODES_PER_ROW = 2;
 
   private final Aggregator aggregator;
   private final UnaryOperator<int[]> groupsByCodes;
@@ -46,8 +51,10 @@ public final class DenseAggregator {
   /** The rows announced since the slots were reset; 0 if the slots are not in use. */
   private int heldRowCount;
 
-  /** The rows announced since the codes changed. */
+  /** The rows announced since the codes changed, and for the codes before, which predict them. */
   private long offeredRowCount;
+
+  private long lastOfferedRowCount;
 
   /** A sum, which counts the rows for free. */
   private @Nullable RowCounter countingSum;
@@ -87,7 +94,7 @@ public final class DenseAggregator {
     if (heldRowCount == 0) {
       if (!supportsInputs
           || newCodeCount > MAX_CODE_COUNT
-          || offeredRowCount < Math.max(MIN_ROW_COUNT, MIN_ROWS_PER_CODE * newCodeCount)) {
+          || Math.max(offeredRowCount, lastOfferedRowCount) < Math.max(MIN_ROW_COUNT, newCodeCount / MAX_CODES_PER_ROW)) {
         return false;
       }
       resetSlots(newCodeCount, rowCount);
@@ -216,6 +223,7 @@ public final class DenseAggregator {
 
   /** Moves the states to the aggregator. */
   public void flushStates() {
+    lastOfferedRowCount = offeredRowCount > 0 ? offeredRowCount : lastOfferedRowCount;
     offeredRowCount = 0;
     mergeSlots();
   }
@@ -225,7 +233,16 @@ public final class DenseAggregator {
       return;
     }
     heldRowCount = 0;
-    OccupiedCodes occupied = findOccupiedCodes();
+    for (int first = 0; first < codeCount; first += MERGED_CODE_COUNT) {
+      OccupiedCodes occupied =
+          findOccupiedCodes(first, Math.min(codeCount, first + MERGED_CODE_COUNT));
+      if (occupied.getCount() > 0) {
+        mergeCodes(occupied);
+      }
+    }
+  }
+
+  private void mergeCodes(OccupiedCodes occupied) {
     int[] groupIds = Arrays.copyOf(groupsByCodes.apply(occupied.codes()), occupied.getCount());
     for (int input = 0; input < inputs.length; input++) {
       aggregator.mergeStates(
@@ -235,11 +252,11 @@ public final class DenseAggregator {
     }
   }
 
-  private OccupiedCodes findOccupiedCodes() {
-    int[] codes = new int[codeCount];
-    long[] codeRowCounts = new long[codeCount];
+  private OccupiedCodes findOccupiedCodes(int firstCode, int endCode) {
+    int[] codes = new int[endCode - firstCode];
+    long[] codeRowCounts = new long[codes.length];
     int count = 0;
-    for (int code = 0; code < codeCount; code++) {
+    for (int code = firstCode; code < endCode; code++) {
       long rowCount = countRows(code);
       codes[count] = code;
       codeRowCounts[count] = rowCount;

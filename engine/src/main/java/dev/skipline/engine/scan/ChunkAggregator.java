@@ -26,7 +26,7 @@ final class ChunkAggregator {
   private static final int MIN_SEPARATED_ROWS = 64;
 
   /** {@code strategies} serves the input when it has its own pass. */
-  private record Member(ChunkInput input, StrategyChooser strategies) {}
+  private record Member(ChunkInput input, StrategyChooser strategies, ExtremeBounds bounds) {}
 
   /** The inputs of one FILTER. {@code strategies} serves the pass that they share. */
   private record InputSet(
@@ -54,7 +54,7 @@ final class ChunkAggregator {
     for (AggregateInput input : aggregator.getInputs()) {
       InputSet inputSet = inputSets.computeIfAbsent(input.filter(), this::compileFilter);
       inputs.add(ChunkInput.compile(aggregator, inputs.size(), input, reader));
-      inputSet.members.add(new Member(inputs.getLast(), createChooser()));
+      inputSet.members.add(new Member(inputs.getLast(), createChooser(), new ExtremeBounds()));
     }
   }
 
@@ -142,7 +142,7 @@ final class ChunkAggregator {
       }
       member.input.prepareChunk(rowCount);
       ColumnReader column = findSeparableColumn(member.input, rowCount);
-      if (column != null && reader.isPruningEnabled() && ExtremeBounds.isBoundable(pass)) {
+      if (column != null && reader.isPruningEnabled() && member.bounds.isBoundable(pass)) {
         boundedMembers.add(member);
       } else if (column != null && !isSparse && column.accessPages(0).getNullCount() > 0) {
         nullableMembers.add(member);
@@ -188,18 +188,22 @@ final class ChunkAggregator {
       AggregationPass shared, List<Member> members, int @Nullable [] groupIds) {
     for (Member member : members) {
       member.strategies.flushCodeStates();
-      addDomain(
+      int matchCount = addDomain(
           shared.rows(),
           shared.group(),
           member,
           groupIds == null
               ? requireNonNull(member.input.findPlainColumn()).getNonNullDomain()
               : ExtremeBounds.findImprovingValues(aggregator, member.input, groupIds));
+      member.bounds.recordMatches(matchCount, shared);
     }
   }
 
-  /** Adds the rows in which the column of {@code member} is in {@code domain}, which lacks NULL. */
-  private void addDomain(RowSelection rows, int group, Member member, Domain domain) {
+  /**
+   * Adds the rows in which the column of {@code member} is in {@code domain}, which lacks NULL, and
+   * returns their number.
+   */
+  private int addDomain(RowSelection rows, int group, Member member, Domain domain) {
     ColumnReader column = requireNonNull(member.input.findPlainColumn());
     RowSelection matches = rows.getScratch();
     long pages =
@@ -207,10 +211,11 @@ final class ChunkAggregator {
     matches.copyPages(rows, pages);
     matches.retainPages(
         column.accessPages(pages).retainMatches(domain, pages, matches.getBitmap()));
-    if (!matches.isEmpty()) {
+    int matchCount = matches.countRows();
+    if (matchCount > 0) {
       member.strategies.addRows(
-          new AggregationPass(
-              matches, matches.countRows(), groups, group, List.of(member.input), column));
+          new AggregationPass(matches, matchCount, groups, group, List.of(member.input), column));
     }
+    return matchCount;
   }
 }

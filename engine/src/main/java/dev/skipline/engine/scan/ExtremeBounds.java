@@ -13,7 +13,7 @@ import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 
-/** Turns the minimums or maximums so far into a filter on the values of later rows. */
+/** Turns the minimums or maximums so far of one input into a filter on its later values. */
 final class ExtremeBounds {
   /** Limits within which finding the bound costs less than it saves. */
   private static final int MIN_ROW_COUNT = 1024;
@@ -21,15 +21,39 @@ final class ExtremeBounds {
   private static final int MAX_CODE_COUNT = 256;
   private static final int MAX_GROUP_SPAN = 2048;
 
-  private ExtremeBounds() {}
+  /** A bound that keeps more than one row in so many costs more than it saves. */
+  private static final int MIN_ROWS_PER_MATCH = 16;
+
+  /** The first pass of a new group has no bound, so one failure proves nothing. */
+  private static final int MIN_FAILURE_COUNT = 3;
+
+  private static final int MAX_SKIP_COUNT = 128;
+
+  /** The consecutive passes of several groups in which the bound kept too many rows. */
+  private int failureCount;
+
+  /** The passes that remain until a bound is tried again. */
+  private int skipCount;
 
   /** Whether a bound should filter the only input of {@code pass}. */
-  static boolean isBoundable(AggregationPass pass) {
+  boolean isBoundable(AggregationPass pass) {
     StateType.Kind kind = pass.inputs().getFirst().stateType().kind();
     return (kind == StateType.Kind.MIN || kind == StateType.Kind.MAX)
         && (pass.isUniform()
             || (pass.rowCount() >= MIN_ROW_COUNT
-                && pass.groups().getCombinationCount() <= MAX_CODE_COUNT));
+                && pass.groups().getCombinationCount() <= MAX_CODE_COUNT
+                && (skipCount == 0 || --skipCount == 0)));
+  }
+
+  /** Records that the bound kept {@code matchCount} rows of {@code pass}. */
+  void recordMatches(int matchCount, AggregationPass pass) {
+    if (!pass.isUniform()) {
+      failureCount = matchCount * MIN_ROWS_PER_MATCH > pass.rowCount() ? failureCount + 1 : 0;
+      skipCount =
+          failureCount < MIN_FAILURE_COUNT
+              ? 0
+              : Math.min(MAX_SKIP_COUNT, 2 * failureCount * failureCount);
+    }
   }
 
   /** Returns a superset of the values that would change the extreme of one of {@code groupIds}. */

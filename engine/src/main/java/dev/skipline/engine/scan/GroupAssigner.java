@@ -26,7 +26,7 @@ final class GroupAssigner {
   private final Aggregator aggregator;
   private final List<ChunkExpression> keys;
   private final @Nullable CodedValues[] codedKeys;
-  private final @Nullable CodedValues[] internedKeys;
+  private final KeyDictionary[] dictionaries;
   private final IntegerCoder[] integerCoders;
   private final Runnable codeChangeListener;
   private int combinationCount;
@@ -49,7 +49,8 @@ final class GroupAssigner {
     this.aggregator = aggregator;
     keys = ChunkExpression.compileAll(aggregator.getKeys(), reader);
     codedKeys = new CodedValues[keys.size()];
-    internedKeys = new CodedValues[keys.size()];
+    dictionaries = new KeyDictionary[keys.size()];
+    Arrays.setAll(dictionaries, key -> new KeyDictionary(aggregator, key));
     integerCoders = new IntegerCoder[keys.size()];
     Arrays.setAll(integerCoders, _ -> new IntegerCoder());
   }
@@ -65,11 +66,15 @@ final class GroupAssigner {
   /** Prepares for {@code rowCount} rows, at least one, of the reader's current chunk. */
   void prepareChunk(int rowCount) {
     @Nullable CodedValues[] chunkKeys = new CodedValues[codedKeys.length];
+    boolean[] isMapped = new boolean[codedKeys.length];
     double product = 1;
     for (int key = 0; key < chunkKeys.length; key++) {
       CodedValues coded = keys.get(key).prepareDistinct(rowCount);
       if (coded instanceof CodedValues.Stored stored) {
         coded = integerCoders[key].recodeChunk(stored, rowCount);
+      } else if (coded instanceof CodedValues.Mapped mapped) {
+        coded = dictionaries[key].internValues(mapped);
+        isMapped[key] = true;
       }
       chunkKeys[key] = coded;
       product *= coded == null ? Double.POSITIVE_INFINITY : coded.getCodeCount();
@@ -81,12 +86,7 @@ final class GroupAssigner {
       dictionaryRowCount = 0;
       isDense = false;
     }
-    for (int key = 0; key < chunkKeys.length; key++) {
-      codedKeys[key] =
-          chunkKeys[key] instanceof CodedValues.Mapped mapped
-              ? internDictionary(key, mapped)
-              : chunkKeys[key];
-    }
+    System.arraycopy(chunkKeys, 0, codedKeys, 0, codedKeys.length);
     combinationCount = (int) product;
     dictionaryRowCount += rowCount;
     if (!isDense
@@ -94,19 +94,11 @@ final class GroupAssigner {
             <= Math.min(MAX_COMBINATIONS, MAX_COMBINATIONS_PER_ROW * dictionaryRowCount)) {
       isDense = true;
       groupsByCombination = IntArrays.grow(groupsByCombination, combinationCount, 0);
-      if (codedKeys.length == 1
-          && codedKeys[0] instanceof CodedValues.Mapped mapped
-          && rowCount >= combinationCount) {
-        // Most entries will be needed, and in dictionary order their bytes are read sequentially.
-        aggregator.findGroups(
-            new Batch(combinationCount, List.of(mapped.dictionary())), groupsByCombination);
-      } else {
-        Arrays.fill(groupsByCombination, 0, combinationCount, UNASSIGNED);
-      }
+      Arrays.fill(groupsByCombination, 0, combinationCount, UNASSIGNED);
     }
     soleGroup = combinationCount == 1 ? mapCombinations(new int[1], 1)[0] : UNASSIGNED;
     for (int key = 0; !isDense && key < codedKeys.length; key++) {
-      codedKeys[key] = codedKeys[key] instanceof CodedValues.Mapped ? codedKeys[key] : null;
+      codedKeys[key] = isMapped[key] ? codedKeys[key] : null;
     }
   }
 
@@ -143,18 +135,6 @@ final class GroupAssigner {
     return null;
   }
 
-  private CodedValues internDictionary(int key, CodedValues.Mapped values) {
-    CodedValues interned = internedKeys[key];
-    if (interned == null || !interned.getDictionaryKey().equals(values.getDictionaryKey())) {
-      interned =
-          new CodedValues.Mapped(
-              values.source(),
-              aggregator.internKeyValues(key, values.dictionary()),
-              values.dictionaryKey());
-      internedKeys[key] = interned;
-    }
-    return interned;
-  }
 
   /**
    * Returns the group of all of the chunk's rows, or a negative number if their keys may differ.

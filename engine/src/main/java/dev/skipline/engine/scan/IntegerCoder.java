@@ -19,6 +19,9 @@ final class IntegerCoder {
   private static final int MAX_WIDENED_CODES = 1 << 17;
   private static final int MIN_ROWS_PER_CODE = 8;
 
+  /** A chunk with enough rows per code keeps its range if the whole span is so many times wider. */
+  private static final int MAX_WIDENING = 4;
+
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
   private long totalRowCount;
@@ -38,6 +41,7 @@ final class IntegerCoder {
     totalRowCount += rowCount;
     long span = LongMath.saturatedSubtract(max, min);
     return codeCount >= MIN_WIDENED_CODES
+            && (span < (long) MAX_WIDENING * codeCount || rowCount < MIN_ROWS_PER_CODE * codeCount)
             && span < Math.min(MAX_WIDENED_CODES, totalRowCount / MIN_ROWS_PER_CODE)
         ? new Range(stored, (int) (chunkMin - min), min, (int) span + 1)
         : new Range(stored, 0, chunkMin, codeCount);

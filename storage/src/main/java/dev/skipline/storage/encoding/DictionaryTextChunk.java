@@ -18,7 +18,6 @@ final class DictionaryTextChunk extends CodedChunk {
   /** Up to this many random accesses are faster than decoding even a tiny dictionary. */
   private static final int MIN_BULK_COUNT = 3;
 
-  private static final int MIN_CHECKED_BYTES = 1 << 20;
   private static final long NULL_WORD = -1;
 
   /** With more rows for each entry, evaluating the entries is faster than using their words. */
@@ -200,7 +199,6 @@ final class DictionaryTextChunk extends CodedChunk {
    */
   private TextVector convertToVector(int[] rowCodes) {
     int count = rowCodes.length;
-    int[] starts = new int[count];
     boolean[] nulls = getNullCount() == 0 ? null : new boolean[count];
     if (nulls != null) {
       for (int i = 0; i < count; i++) {
@@ -209,13 +207,7 @@ final class DictionaryTextChunk extends CodedChunk {
     }
     TextVector decoded = recordAccesses(count);
     if (decoded == null) {
-      int[] ends = new int[count];
-      byte[] bytes = concatenateEntries(rowCodes, starts, ends);
-      if (bytes != null) {
-        return new TextVector(count, bytes, starts, ends, nulls);
-      }
-      decoded = decodeEntries();
-      decodedEntries = decoded;
+      return gatherEntries(rowCodes, nulls);
     }
     if (nulls != null && decoded.size() == entryCount) {
       // An empty entry for NULL keeps the loop below free of branches.
@@ -228,6 +220,7 @@ final class DictionaryTextChunk extends CodedChunk {
               null);
       decodedEntries = decoded;
     }
+    int[] starts = new int[count];
     for (int i = 0; i < count; i++) {
       starts[i] = decoded.starts()[rowCodes[i]];
       rowCodes[i] = decoded.ends()[rowCodes[i]];
@@ -235,34 +228,38 @@ final class DictionaryTextChunk extends CodedChunk {
     return new TextVector(count, decoded.bytes(), starts, rowCodes, nulls);
   }
 
-  /**
-   * Returns the entries of {@code rowCodes} and fills their {@code starts} and {@code ends}.
-   * Returns null if repeated entries make that larger than the whole dictionary.
-   */
-  private byte @Nullable [] concatenateEntries(int[] rowCodes, int[] starts, int[] ends) {
-    byte[] bytes = {};
-    int size = 0;
-    int previousCode = -1;
-    for (int i = 0; i < rowCodes.length; i++) {
-      int code = rowCodes[i];
-      starts[i] = code == previousCode ? starts[i - 1] : size;
-      if (code != previousCode && code != entryCount) {
-        byte[] entry = entries.get(code);
-        if (size == 0) {
-          bytes = entry;
-        } else {
-          bytes = ByteArrays.grow(bytes, Math.addExact(size, entry.length), size);
-          System.arraycopy(entry, 0, bytes, size, entry.length);
-        }
-        size += entry.length;
-        if (size > MIN_CHECKED_BYTES && !isDictionaryLarge() && size > dictionaryBytes) {
-          return null;
-        }
-      }
-      ends[i] = size;
-      previousCode = code;
+  /** Decodes each entry that {@code rowCodes} has once, and no other. */
+  private TextVector gatherEntries(int[] rowCodes, boolean @Nullable [] nulls) {
+    long[] rowsByCode = new long[rowCodes.length];
+    int valueCount = 0;
+    for (int row = 0; row < rowCodes.length; row++) {
+      rowsByCode[valueCount] = (long) rowCodes[row] << Integer.SIZE | row;
+      valueCount += rowCodes[row] == entryCount ? 0 : 1;
     }
-    return bytes;
+    Arrays.sort(rowsByCode, 0, valueCount);
+    int[] distinctCodes = new int[valueCount];
+    int distinctCount = 0;
+    for (int i = 0, previous = -1; i < valueCount; i++) {
+      int code = (int) (rowsByCode[i] >>> Integer.SIZE);
+      distinctCodes[distinctCount] = code;
+      distinctCount += code == previous ? 0 : 1;
+      previous = code;
+      rowCodes[(int) rowsByCode[i]] = distinctCount - 1;
+    }
+    int[] starts = new int[rowCodes.length];
+    int[] ends = new int[rowCodes.length];
+    if (valueCount == 0) {
+      return new TextVector(rowCodes.length, ByteArrays.EMPTY_ARRAY, starts, ends, nulls);
+    }
+    int gatheredCount = distinctCount;
+    TextVector values =
+        ScratchArrays.callAllocating(() -> entries.gatherStrings(distinctCodes, gatheredCount));
+    for (int i = 0; i < valueCount; i++) {
+      int row = (int) rowsByCode[i];
+      starts[row] = values.starts()[rowCodes[row]];
+      ends[row] = values.ends()[rowCodes[row]];
+    }
+    return new TextVector(rowCodes.length, values.bytes(), starts, ends, nulls);
   }
 
   @Override

@@ -115,7 +115,7 @@ final class PackedSequence extends LongSequence {
 
   @Override
   int getLookupCost() {
-    return canCompressInts() ? 16 : 8;
+    return canCompressInts() ? 2 * Species.INT_LANES : 8;
   }
 
   @Override

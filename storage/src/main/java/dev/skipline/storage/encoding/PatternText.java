@@ -17,6 +17,9 @@ final class PatternText implements TextSequence {
   /** Lookup tables replace division once this many strings have been decoded. */
   private static final int TABLE_THRESHOLD = 96;
 
+  /** The bytes of so many strings stay in the L1 cache during the passes of their groups. */
+  private static final int BLOCK_STRINGS = 256;
+
   private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
   private final TextPattern pattern;
@@ -72,49 +75,55 @@ final class PatternText implements TextSequence {
     // Each group stores eight bytes, and the next group overwrites the excess.
     int stride = pattern.getStart(groupCount - 1) + Long.BYTES;
     byte[] bytes = ScratchArrays.takeUninitializedBytes(count * stride + Long.BYTES);
-    long[] values = ReadBuffers.get().getCodes(count);
-    for (int group = 0; group < groupCount; group++) {
-      if (group == 0 || pattern.getWord(group) != pattern.getWord(group - 1)) {
-        wordReader.accept(words[pattern.getWord(group)], values);
-      }
-      int start = pattern.getStart(group);
-      if (groupTables != null) {
-        expandGroup(
-            values, count, pattern.getShift(group), groupTables[group], bytes, start, stride);
-      } else {
-        for (int i = 0; i < count; i++) {
-          LittleEndian.putLong(bytes, start + i * stride, pattern.decodeGroup(group, values[i]));
-        }
-      }
+    long[][] values = new long[words.length][];
+    for (int word = 0; word < words.length; word++) {
+      values[word] =
+          word == 0 ? ReadBuffers.get().getCodes(count) : ScratchArrays.takeUninitializedLongs(count);
+      wordReader.accept(words[word], values[word]);
     }
-    return createVector(bytes, count, stride);
+    int[] starts = takeUninitializedInts(count);
+    int[] ends = takeUninitializedInts(count);
+    for (int from = 0; from < count; from += BLOCK_STRINGS) {
+      int to = Math.min(count, from + BLOCK_STRINGS);
+      for (int group = 0; group < groupCount; group++) {
+        decodeGroup(group, values[pattern.getWord(group)], from, to, bytes, stride);
+      }
+      findRanges(bytes, stride, from, to, starts, ends);
+    }
+    return new TextVector(count, bytes, starts, ends, null);
   }
 
-  private static void expandGroup(
-      long[] values, int count, int shift, long[] table, byte[] output, int start, int stride) {
-    for (int i = 0, offset = start; i < count; i++, offset += stride) {
+  private void decodeGroup(int group, long[] values, int from, int to, byte[] output, int stride) {
+    int start = pattern.getStart(group);
+    if (groupTables == null) {
+      for (int i = from; i < to; i++) {
+        LittleEndian.putLong(output, start + i * stride, pattern.decodeGroup(group, values[i]));
+      }
+      return;
+    }
+    long[] table = groupTables[group];
+    int shift = pattern.getShift(group);
+    for (int i = from, offset = start + from * stride; i < to; i++, offset += stride) {
       LittleEndian.putLong(output, offset, table[(int) (values[i] >>> shift) & (table.length - 1)]);
     }
   }
 
-  private TextVector createVector(byte[] bytes, int count, int stride) {
+
+  private void findRanges(byte[] bytes, int stride, int from, int to, int[] starts, int[] ends) {
     int minLength = pattern.getMinLength();
-    int[] starts = takeUninitializedInts(count);
-    int[] ends = takeUninitializedInts(count);
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       starts[i] = i * stride;
       ends[i] = i * stride + minLength;
     }
     for (int position = minLength; position < pattern.getMaxLength(); position += Long.BYTES) {
       int length = Math.min(Long.BYTES, pattern.getMaxLength() - position);
       long highBits = ~LOW_BITS & BitPacker.getMask(length * Byte.SIZE);
-      for (int i = 0; i < count; i++) {
+      for (int i = from; i < to; i++) {
         // Counts the bytes that are not 0.
         long word = LittleEndian.getLong(bytes, starts[i] + position);
         ends[i] += Long.bitCount((((word & LOW_BITS) + LOW_BITS) | word) & highBits);
       }
     }
-    return new TextVector(count, bytes, starts, ends, null);
   }
 
   @Override
