@@ -37,20 +37,28 @@ public record SeriesShape(
       WindowedPredicate window = WindowedPredicate.of(query.table(), query.predicate());
       LongDomain times = window.findStoredTimes(query.table());
       if (bucket.column().equals(window.timeColumn()) && !times.isEmpty()) {
-        double groupCount = 1;
-        for (ColumnReference column :
-            Expressions.collectColumns(
-                keys.stream().filter(other -> !other.equals(key)).toList(), List.of())) {
-          groupCount *= countValues.applyAsDouble(column.column());
-        }
-        return new SeriesShape(keys.indexOf(key), bucket, times, groupCount);
+        List<Expression> otherKeys = keys.stream().filter(other -> !other.equals(key)).toList();
+        return new SeriesShape(
+            keys.indexOf(key), bucket, times, countCombinations(otherKeys, countValues));
       }
     }
     return null;
   }
 
+  /** Returns the product of the estimated distinct values of the columns of {@code keys}. */
+  public static double countCombinations(List<Expression> keys, IntToDoubleFunction countValues) {
+    double product = 1;
+    for (ColumnReference column : Expressions.collectColumns(keys, List.of())) {
+      product *= countValues.applyAsDouble(column.column());
+    }
+    return product;
+  }
+
+  public double estimateBucketCount() {
+    return 1 + times.measureLength() / bucket.findBucketTimes(times.bounds()[0]).measureLength();
+  }
+
   public double estimateGroupCount() {
-    return groupsPerBucket
-        * (1 + times.measureLength() / bucket.findBucketTimes(times.bounds()[0]).measureLength());
+    return groupsPerBucket * estimateBucketCount();
   }
 }

@@ -45,19 +45,28 @@ public final class BucketBounds {
     bounds = new float[bucketCount];
   }
 
-  /** Replaces each of the {@code hashes} by whether its bucket is in {@code bitmap}. */
-  public static Vector testMembership(long[] hashes, int count, long[] bitmap) {
+  /** Sets each of the {@code flags} to whether the bucket of its hash is in {@code bitmap}. */
+  public static void testMembership(long[] hashes, int count, long[] bitmap, boolean[] flags) {
     int mask = bitmap.length - 1;
     for (int row = 0; row < count; row++) {
       int bucket = toBucket(hashes[row]);
-      hashes[row] = (bitmap[(bucket >>> 6) & mask] >>> bucket) & 1;
+      flags[row] = ((bitmap[(bucket >>> 6) & mask] >>> bucket) & 1) != 0;
     }
-    return new LongVector(count, hashes, null);
   }
 
   /** Returns the bucket before it is reduced modulo the bucket count. */
   private static int toBucket(long hash) {
     return (int) (hash >>> 44);
+  }
+
+  /** Adds {@code count} rows of weight 1. */
+  public void countRows(long[] hashes, int count) {
+    float[] sums = bounds;
+    int mask = sums.length - 1;
+    for (int row = 0; row < count; row++) {
+      int bucket = toBucket(hashes[row]) & mask;
+      sums[bucket] = (sums[bucket] + 1) * ROUND_UP;
+    }
   }
 
   public void addRows(long[] hashes, LongVector weights, float nullWeight) {

@@ -1,5 +1,7 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
@@ -31,6 +33,7 @@ final class BucketBoundsBuilder implements ResultBuilder {
         BlockSplitter.forExpressions(
             Stream.concat(keys.listExpressions().stream(), Stream.of(weight)).toList());
     float nullWeight = output.nullsFirst() ? Float.POSITIVE_INFINITY : 0;
+    boolean countsRows = output.weight().equals(new Expression.Constant(1L, DataType.BIGINT));
     return new Collector() {
       @Override
       public void collectRows(FileId segmentId, RowSelection selection) {
@@ -39,9 +42,14 @@ final class BucketBoundsBuilder implements ResultBuilder {
         weight.prepareChunk(rowCount);
         selection.forEachBlock(
             splitter,
-            block ->
-                bounds.addRows(
-                    keys.hashRows(block), (LongVector) weight.readTransient(block), nullWeight));
+            block -> {
+              long[] hashes = keys.hashRows(block);
+              if (countsRows) {
+                bounds.countRows(hashes, block.getCount());
+              } else {
+                bounds.addRows(hashes, (LongVector) weight.readTransient(block), nullWeight);
+              }
+            });
       }
 
       @Override

@@ -15,15 +15,19 @@ record CandidateGroupsBuilder(ScanOutput.CandidateGroups output, ResultBuilder g
     long[] buckets = BucketBounds.toBitmap(output.bucketGaps(), output.bucketCount());
     KeyHasher keys = new KeyHasher(output.groups().keys(), reader);
     BlockSplitter splitter = BlockSplitter.forExpressions(keys.listExpressions());
+    boolean[] flags = new boolean[RowBlock.MAX_ROWS + Long.SIZE];
     ScanWorkerMemory.Charge charge = reader.getMemory().createCharge();
     return new Collector() {
       @Override
       public void collectRows(FileId segmentId, RowSelection selection) {
         charge.declareBytes((long) Long.BYTES * buckets.length);
         keys.prepareChunk(selection.countRows());
-        selection.retainRows(
+        selection.retainFlaggedRows(
             splitter,
-            block -> BucketBounds.testMembership(keys.hashRows(block), block.getCount(), buckets));
+            block -> {
+              BucketBounds.testMembership(keys.hashRows(block), block.getCount(), buckets, flags);
+              return flags;
+            });
         if (!selection.isEmpty()) {
           collector.collectRows(segmentId, selection);
         }

@@ -134,7 +134,7 @@ final class ChunkFilter {
         return;
       }
       KeyIndex index = words == null ? KeyIndex.of(keys) : NumericKeyIndex.of(keys).getWords();
-      selection.retainFlaggedRows(block -> {
+      selection.retainFlaggedRows(new BlockSplitter(List.of()), block -> {
         Vector values = words == null ? column.readTransient(block) : words.readWords(block);
         index.findMembers(values, flags);
         boolean[] nulls = values.nulls();

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class KeyDictionary {
   /** Of a larger dictionary, only the strings that a group needs are interned. */
   private static final int MAX_EAGER_ENTRIES = 4096;
+
+  private static final int SAMPLE_ENTRIES = 16;
 
   private final Aggregator aggregator;
   private final int key;
@@ -70,6 +73,8 @@ final class KeyDictionary {
       this.source = source;
       words = new long[source.getCodeCount()];
       isInterned = new boolean[words.length];
+      // The first strings decide the form of all words, so they must be typical.
+      internMissingCodes(Vectors.createSequence(0, SAMPLE_ENTRIES), SAMPLE_ENTRIES);
     }
 
     @Override

@@ -96,22 +96,28 @@ final class RowSelection {
   }
 
   /** Keeps the rows that {@code test} flags, in an array with 64 elements of slack. */
-  void retainFlaggedRows(Function<RowBlock, boolean[]> test) {
-    forEachBlock(
-        new BlockSplitter(List.of()),
-        block -> {
-          boolean[] flags = test.apply(block);
-          int index = 0;
-          for (long rest = block.getPages(); rest != 0; rest &= rest - 1) {
-            int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
-            for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
-              long selected = bitmap[word];
-              bitmap[word] = Long.expand(DenseKernels.packFlags(flags, index), selected);
-              index += Long.bitCount(selected);
-            }
-          }
-        });
+  void retainFlaggedRows(BlockSplitter splitter, Function<RowBlock, boolean[]> test) {
+    forEachBlock(splitter, block -> removeUnflagged(block, test.apply(block)));
     dropEmptyPages();
+  }
+
+  private void removeUnflagged(RowBlock block, boolean[] flags) {
+    if (!block.coversPages()) {
+      int[] rows = block.listRows();
+      for (int i = 0; i < rows.length; i++) {
+        bitmap[rows[i] / Long.SIZE] &= ~(flags[i] ? 0 : 1L << rows[i]);
+      }
+      return;
+    }
+    int index = 0;
+    for (long rest = block.getPages(); rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
+        long selected = bitmap[word];
+        bitmap[word] = Long.expand(DenseKernels.packFlags(flags, index), selected);
+        index += Long.bitCount(selected);
+      }
+    }
   }
 
   private void removeMismatches(RowBlock block, LongVector matches) {
