@@ -37,28 +37,20 @@ public record SeriesShape(
       WindowedPredicate window = WindowedPredicate.of(query.table(), query.predicate());
       LongDomain times = window.findStoredTimes(query.table());
       if (bucket.column().equals(window.timeColumn()) && !times.isEmpty()) {
-        List<Expression> otherKeys = keys.stream().filter(other -> !other.equals(key)).toList();
-        return new SeriesShape(
-            keys.indexOf(key), bucket, times, countCombinations(otherKeys, countValues));
+        double groupCount = 1;
+        for (ColumnReference column :
+            Expressions.collectColumns(
+                keys.stream().filter(other -> !other.equals(key)).toList(), List.of())) {
+          groupCount *= countValues.applyAsDouble(column.column());
+        }
+        return new SeriesShape(keys.indexOf(key), bucket, times, groupCount);
       }
     }
     return null;
   }
 
-  /** Returns the product of the estimated distinct values of the columns of {@code keys}. */
-  public static double countCombinations(List<Expression> keys, IntToDoubleFunction countValues) {
-    double product = 1;
-    for (ColumnReference column : Expressions.collectColumns(keys, List.of())) {
-      product *= countValues.applyAsDouble(column.column());
-    }
-    return product;
-  }
-
-  public double estimateBucketCount() {
-    return 1 + times.measureLength() / bucket.findBucketTimes(times.bounds()[0]).measureLength();
-  }
-
   public double estimateGroupCount() {
-    return groupsPerBucket * estimateBucketCount();
+    return groupsPerBucket
+        * (1 + times.measureLength() / bucket.findBucketTimes(times.bounds()[0]).measureLength());
   }
 }

@@ -57,9 +57,6 @@ public final class TableReader {
   private static final int MAX_SERIES_BUCKET_GROUPS = 1 << 14;
   private static final int MIN_SERIES_GROUP_ROWS = 32;
 
-  /** The limit of {@link #hasFewGroups}, for Zipf-distributed keys. */
-  private static final int MAX_GROUPS_PER_RESULT = 32;
-
   private final TableQuery query;
   private final QueryContext context;
   private final ResultCache cache;
@@ -229,16 +226,15 @@ public final class TableReader {
    * groups, so their truncated partials prove no group complete, and a top-N plan would scan at
    * least twice.
    */
-  private boolean isSmallSeries(SeriesShape shape, List<PartRead> reads) {
-    return shape.groupsPerBucket() <= MAX_SERIES_BUCKET_GROUPS
+  private boolean isSmallSeries(List<PartRead> reads) {
+    SeriesShape shape =
+        PartRead.sumRows(reads) < MIN_SERIES_ROWS
+            ? null
+            : SeriesShape.matchQuery(query, this::countValues);
+    return shape != null
+        && shape.groupsPerBucket() <= MAX_SERIES_BUCKET_GROUPS
         && shape.estimateGroupCount() * MIN_SERIES_GROUP_ROWS
             <= scanner.pruner().estimateRows(reads);
-  }
-
-  /** Whether the first groups hold most rows, so that a scan to find them would save nothing. */
-  private boolean hasFewGroups(TopGroupsQuery top) {
-    return SeriesShape.countCombinations(top.query().groups().keys(), this::countValues)
-        <= (double) MAX_GROUPS_PER_RESULT * top.query().selection().limit();
   }
 
   private List<Batch> readGroups(AccessPlan plan, boolean prunesGroups) {
@@ -284,13 +280,8 @@ public final class TableReader {
     Function<Expression, List<Batch>> restrictedReader =
         restriction -> readRestrictedGroups(restriction, groupQuery.selection());
     if (top != null) {
-      SeriesShape series =
-          PartRead.sumRows(reads) < MIN_SERIES_ROWS
-              ? null
-              : SeriesShape.matchQuery(query, this::countValues);
       if (groupQuery.groups().aggregates().stream().allMatch(AggregateStates::isCompact)
-          ? series != null && isSmallSeries(series, reads)
-          : hasFewGroups(top)) {
+          && isSmallSeries(reads)) {
         return Optional.empty();
       }
       return new TopGroupsReader(
@@ -300,7 +291,6 @@ public final class TableReader {
               rollups,
               reads,
               top,
-              series == null ? 1 : series.estimateBucketCount(),
               this::readOtherGroups, restrictedReader)
           .readGroups();
     }

@@ -21,11 +21,9 @@ import java.util.function.Consumer;
  * Finds the first groups among millions without building them all. One scan bounds the aggregate
  * for each hash bucket of the keys, and a second aggregates only the buckets with the greatest
  * bounds. That is the exact answer if its N-th group exceeds every other bound.
- *
- * @param periodCount as in {@link TopGroupsReader}
  */
 record BucketedGroupsReader(
-    PartScanner scanner, TopGroupsHistory history, List<PartRead> reads, TopGroupsQuery top, double periodCount) {
+    PartScanner scanner, TopGroupsHistory history, List<PartRead> reads, TopGroupsQuery top) {
   private static final long MIN_ROWS = 1 << 15;
   private static final int ROWS_PER_BUCKET = 16;
 
@@ -33,9 +31,6 @@ record BucketedGroupsReader(
    * These buckets fit the CPU cache, and suffice if the first groups are much heavier than most.
    */
   private static final int MIN_BUCKET_COUNT = 1 << 16;
-
-  /** The first groups of a series are no heavier in a longer window, while each bucket is. */
-  private static final int BUCKETS_PER_PERIOD = 1 << 12;
 
   private static final int MAX_BUCKET_COUNT = 1 << 20;
 
@@ -51,7 +46,7 @@ record BucketedGroupsReader(
         Integer.highestOneBit(
             Math.clamp(rowCount / ROWS_PER_BUCKET, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT));
     Map<List<Object>, Long> failures = new HashMap<>();
-    for (int bucketCount = Integer.highestOneBit((int) Math.clamp(BUCKETS_PER_PERIOD * periodCount, MIN_BUCKET_COUNT, maxBucketCount));
+    for (int bucketCount = MIN_BUCKET_COUNT;
         ;
         bucketCount = Math.min(4 * bucketCount, maxBucketCount)) {
       boolean isLast = bucketCount == maxBucketCount;

@@ -26,7 +26,6 @@ import java.util.function.Function;
  * takes over.
  *
  * @param reads the rows that {@code rollups} leave
- * @param periodCount the estimated values of a key that is a time bucket; 1 without such a key
  * @param countReader returns the final batches of another aggregation of the query's rows
  * @param restrictedReader returns the query's final batches over the rows that pass one more
  *     predicate
@@ -38,7 +37,6 @@ public record TopGroupsReader(
     RollupPlan rollups,
     List<PartRead> reads,
     TopGroupsQuery top,
-    double periodCount,
     Function<GroupQuery, List<Batch>> countReader,
     Function<Expression, List<Batch>> restrictedReader) {
   private static final long MIN_FILTERED_ROWS = 1 << 18;
@@ -75,12 +73,9 @@ public record TopGroupsReader(
       case Search.Finished(var candidates) -> {
         Optional<List<Batch>> leading = candidates.flatMap(this::resolveCandidates);
         // Many small sources can each stay below the group limit and have millions together.
-        if (leading.isPresent() || !scanner.expectsRemoteMerge(groups, rowCount)) {
-          yield leading;
-        }
-        Optional<List<Batch>> bucketed = readBucketedGroups();
-        bucketed.ifPresent(_ -> history.overflowRowCounts.put(overflowKey, rowCount));
-        yield bucketed;
+        yield leading.isEmpty() && scanner.expectsRemoteMerge(groups, rowCount)
+            ? readBucketedGroups()
+            : leading;
       }
     };
   }
@@ -118,7 +113,7 @@ public record TopGroupsReader(
 
   private Optional<List<Batch>> readBucketedGroups() {
     return rollups.steps().isEmpty()
-        ? new BucketedGroupsReader(scanner, history, reads, top, periodCount).readGroups()
+        ? new BucketedGroupsReader(scanner, history, reads, top).readGroups()
         : Optional.empty();
   }
 

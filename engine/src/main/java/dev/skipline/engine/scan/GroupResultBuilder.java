@@ -26,9 +26,6 @@ final class GroupResultBuilder implements ResultBuilder {
   /** With so many rows per group, a table that is emptied now and then still pays. */
   private static final int MIN_ROWS_PER_GROUP = 6;
 
-  /** With so many scanned rows per group, one table costs less than two scans for bucket bounds. */
-  private static final int MIN_SCANNED_ROWS_PER_GROUP = 24;
-
   /**
    * Fewer groups outgrow the cache too if their sets or lists keep most rows: when the table grows
    * by these bytes per row although few rows have new keys.
@@ -156,9 +153,6 @@ final class GroupResultBuilder implements ResultBuilder {
     private int sampleStartGroupCount;
     private long sampleStartBytes;
 
-    /** The rows of the chunks so far, selected or not, if the result may not be partitioned. */
-    private long scannedRowCount;
-
     GroupCollector(ChunkReader reader) {
       this.reader = reader;
       chunkAggregator = new ChunkAggregator(aggregator, reader);
@@ -190,8 +184,7 @@ final class GroupResultBuilder implements ResultBuilder {
       rowCount += selection.countRows();
       int groupCount = aggregator.getGroupCount();
       if (!allowsPartitions) {
-        scannedRowCount += reader.getRowCount();
-        if (groupCount > Math.clamp(scannedRowCount / MIN_SCANNED_ROWS_PER_GROUP, ScanOutput.LeadingGroups.MAX_GROUP_COUNT, MAX_TABLE_GROUPS)) {
+        if (groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
           exceedsGroupLimit = true;
         }
       } else if (groupCount >= MIN_LARGE_GROUPS
