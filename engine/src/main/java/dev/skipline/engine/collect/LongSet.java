@@ -62,14 +62,14 @@ final class LongSet {
   void addValues(long[] values, int count) {
     int index = 0;
     while (index < count) {
-      BoundedLongSet bounded = findBounded();
-      index = bounded == null ? index : bounded.addValues(values, index, count);
+      LongBitmap bitmap = findBounded() instanceof LongBitmap small ? small : null;
+      index = bitmap == null ? index : bitmap.addValues(values, index, count);
       if (index < count) {
         if (bufferSize == buffer.length) {
           freeBuffer();
         }
         int copiedCount =
-            findBounded() != null ? 1 : Math.min(count - index, buffer.length - bufferSize);
+            findBounded() instanceof LongBitmap ? 1 : Math.min(count - index, buffer.length - bufferSize);
         System.arraycopy(values, index, buffer, bufferSize, copiedCount);
         bufferSize += copiedCount;
         index += copiedCount;
