@@ -27,7 +27,7 @@ final class DecimalSums {
   }
 
   private final TotalConsumer consumer;
-  private final long[] offsetSums = new long[SlotRows.MAX_MASKED_CODES];
+  private long[] offsetSums = {};
   private @Nullable KeyRange range;
   private @Nullable DecimalResiduals residuals;
   private int offsetShift;
@@ -104,22 +104,23 @@ final class DecimalSums {
   }
 
   private void addMaskedSums(SlotRows rows, int[] offsets) {
-    rows.sumByCode(offsets, requireNonNull(range).maxOffset());
-    for (int code = 0; code < rows.getCodeCount(); code++) {
-      offsetSums[code] = rows.getCodeSum(code);
+    rows.sumSubsets(offsets, requireNonNull(range).maxOffset());
+    offsetSums = LongArrays.grow(offsetSums, rows.getSubsetCount(), 0);
+    for (int subset = 0; subset < rows.getSubsetCount(); subset++) {
+      offsetSums[subset] = rows.getSubsetSum(subset);
     }
     int maxResidual = requireNonNull(residuals).getMaxOffset();
     if (maxResidual > 0) {
       rowResiduals = IntArrays.grow(rowResiduals, rows.getRowCount(), 0);
       residuals.computeOffsets(offsets, rows.getRowCount(), rowResiduals);
-      rows.sumByCode(rowResiduals, maxResidual);
+      rows.sumSubsets(rowResiduals, maxResidual);
     }
-    for (int code = 0; code < rows.getCodeCount(); code++) {
+    for (int subset = 0; subset < rows.getSubsetCount(); subset++) {
       addTotal(
-          rows.getFirstSlot(code),
-          rows.getCodeRowCount(code),
-          offsetSums[code],
-          maxResidual > 0 ? rows.getCodeSum(code) : 0);
+          rows.getSubsetSlot(subset),
+          rows.getSubsetRowCount(subset),
+          offsetSums[subset],
+          maxResidual > 0 ? rows.getSubsetSum(subset) : 0);
     }
   }
 

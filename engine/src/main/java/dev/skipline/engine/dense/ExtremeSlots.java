@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import static java.util.Objects.requireNonNull;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.vector.DoubleVector;
@@ -57,15 +58,17 @@ final class ExtremeSlots extends SlotAccumulator {
       extremeKeys = fillSlots(extremeKeys, getSlotCount(), Long.MIN_VALUE);
     }
     long[] states = range.format() == null ? extremes : extremeKeys;
-    int[] slots = rows.getSlots();
-    if (slots == null) {
-      int offset = OffsetKernels.findExtreme(offsets, rows.getRowCount(), (int) inversion);
-      states[0] = Math.max(states[0], range.getKey(offset) ^ inversion);
+    if (rows.hasContiguousSubsets()) {
+      for (int subset = 0; subset < rows.getSubsetCount(); subset++) {
+        int slot = rows.getSubsetSlot(subset);
+        int offset = rows.findExtreme(subset, offsets, (int) inversion);
+        states[slot] = Math.max(states[slot], range.getKey(offset) ^ inversion);
+      }
       return;
     }
     // Inverting a key negates it and subtracts 1, so the inverted keys are evenly spaced too.
     OffsetKernels.keepGreatest(
-        slots,
+        requireNonNull(rows.getSlots()),
         offsets,
         rows.getRowCount(),
         inversion == 0 ? range.step() : -range.step(),

@@ -44,8 +44,8 @@ final class LongSumSlots extends SlotAccumulator implements RowCounter {
       int bitCount = OffsetKernels.findWidth(values, vector.size());
       if (bitCount <= MAX_TOTALED_BITS
           && rows.prefersMaskedFields(bitCount, bitCount <= NARROW_BITS ? 1 : 2)) {
-        rows.sumByCode(values, bitCount);
-        addCodeSums(rows, 0, 1);
+        rows.sumSubsets(values, bitCount);
+        addSubsetSums(rows, 0, 1);
         return;
       }
     }
@@ -92,17 +92,17 @@ final class LongSumSlots extends SlotAccumulator implements RowCounter {
           packedSums);
       return;
     }
-    rows.sumByCode(offsets, range.maxOffset());
-    addCodeSums(rows, range.first(), range.step());
+    rows.sumSubsets(offsets, range.maxOffset());
+    addSubsetSums(rows, range.first(), range.step());
   }
 
-  /** Adds the result of {@link SlotRows#sumByCode}, whose values are offsets from {@code first}. */
-  private void addCodeSums(SlotRows rows, long first, long step) {
+  /** Adds the result of {@link SlotRows#sumSubsets}, whose values are offsets from {@code first}. */
+  private void addSubsetSums(SlotRows rows, long first, long step) {
     prepareHighSums();
-    for (int code = 0; code < rows.getCodeCount(); code++) {
-      long rowCount = rows.getCodeRowCount(code);
-      long sum = first * rowCount + step * rows.getCodeSum(code);
-      int slot = rows.getFirstSlot(code);
+    for (int subset = 0; subset < rows.getSubsetCount(); subset++) {
+      long rowCount = rows.getSubsetRowCount(subset);
+      long sum = first * rowCount + step * rows.getSubsetSum(subset);
+      int slot = rows.getSubsetSlot(subset);
       packedSums[slot] += (rowCount << COUNT_SHIFT) + (sum & ((1L << NARROW_BITS) - 1));
       highSums[slot] += sum >> NARROW_BITS;
     }

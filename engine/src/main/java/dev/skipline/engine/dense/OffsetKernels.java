@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import java.util.stream.IntStream;
 import static dev.skipline.storage.encoding.Species.INTS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 
@@ -19,27 +20,37 @@ final class OffsetKernels {
   private static final int COUNT_SHIFT = 24;
   private static final int STRIP_ROWS = INT_LANES << (COUNT_SHIFT - FIELD_BITS);
 
+  /** The vector at index {@code n} has all bits set in its last {@code n} lanes, and none before. */
+  private static final int[] TAIL_MASKS =
+      IntStream.range(0, 2 * INT_LANES).map(lane -> lane < INT_LANES ? 0 : -1).toArray();
+
   private OffsetKernels() {}
 
-  static long sumOffsets(int[] offsets, int count) {
+  /** Returns the sum of {@code offsets[from..to)}, which are fewer than 2^15. */
+  static long sumOffsets(int[] offsets, int from, int to) {
+    // The low half follows from the sum modulo 2^32 and the sum of the high halves.
+    IntVector wrappedSums = IntVector.zero(INTS);
+    IntVector highSums = IntVector.zero(INTS);
+    int i = from;
+    for (; i <= to - INT_LANES; i += INT_LANES) {
+      IntVector vector = IntVector.fromArray(INTS, offsets, i);
+      wrappedSums = wrappedSums.add(vector);
+      highSums = highSums.add(vector.lanewise(VectorOperators.LSHR, Short.SIZE));
+    }
     long sum = 0;
-    int vectorEnd = count & -INT_LANES;
-    for (int from = 0; from < vectorEnd; from += STRIP_ROWS) {
-      // The low half follows from the sum modulo 2^32 and the sum of the high halves.
-      IntVector wrappedSums = IntVector.zero(INTS);
-      IntVector highSums = IntVector.zero(INTS);
-      for (int i = from, to = Math.min(vectorEnd, from + STRIP_ROWS); i < to; i += INT_LANES) {
-        IntVector vector = IntVector.fromArray(INTS, offsets, i);
-        wrappedSums = wrappedSums.add(vector);
-        highSums = highSums.add(vector.lanewise(VectorOperators.LSHR, Short.SIZE));
+    if (to >= INT_LANES) {
+      IntVector last =
+          IntVector.fromArray(INTS, offsets, to - INT_LANES)
+              .and(IntVector.fromArray(INTS, TAIL_MASKS, to - i));
+      wrappedSums = wrappedSums.add(last);
+      highSums = highSums.add(last.lanewise(VectorOperators.LSHR, Short.SIZE));
+    } else {
+      for (; i < to; i++) {
+        sum += offsets[i];
       }
-      long highSum = (long) highSums.reduceLanes(VectorOperators.ADD) << Short.SIZE;
-      sum += highSum + (wrappedSums.reduceLanes(VectorOperators.ADD) - (int) highSum);
     }
-    for (int i = vectorEnd; i < count; i++) {
-      sum += offsets[i];
-    }
-    return sum;
+    long highSum = (long) highSums.reduceLanes(VectorOperators.ADD) << Short.SIZE;
+    return sum + highSum + (wrappedSums.reduceLanes(VectorOperators.ADD) - (int) highSum);
   }
 
   /**
@@ -137,19 +148,28 @@ final class OffsetKernels {
     return bits;
   }
 
-  /** Returns the greatest offset, or the least if {@code inversion} is -1. */
-  static int findExtreme(int[] offsets, int count, int inversion) {
-    IntVector lanes = IntVector.broadcast(INTS, Integer.MIN_VALUE);
-    int i = 0;
-    for (; i <= count - INT_LANES; i += INT_LANES) {
+  /** Returns the greatest of {@code offsets[from..to)}, or the least if {@code inversion} is -1. */
+  static int findExtreme(int[] offsets, int from, int to, int inversion) {
+    // With the sign bit cleared, an inverted offset is not negative either.
+    int flip = inversion >>> 1;
+    IntVector lanes = IntVector.zero(INTS);
+    int i = from;
+    for (; i <= to - INT_LANES; i += INT_LANES) {
+      lanes = lanes.max(IntVector.fromArray(INTS, offsets, i).lanewise(VectorOperators.XOR, flip));
+    }
+    int greatest = 0;
+    if (to >= INT_LANES) {
       lanes =
-          lanes.max(IntVector.fromArray(INTS, offsets, i).lanewise(VectorOperators.XOR, inversion));
+          lanes.max(
+              IntVector.fromArray(INTS, offsets, to - INT_LANES)
+                  .lanewise(VectorOperators.XOR, flip)
+                  .and(IntVector.fromArray(INTS, TAIL_MASKS, to - i)));
+    } else {
+      for (; i < to; i++) {
+        greatest = Math.max(greatest, offsets[i] ^ flip);
+      }
     }
-    int greatest = lanes.reduceLanes(VectorOperators.MAX);
-    for (; i < count; i++) {
-      greatest = Math.max(greatest, offsets[i] ^ inversion);
-    }
-    return greatest ^ inversion;
+    return Math.max(greatest, lanes.reduceLanes(VectorOperators.MAX)) ^ flip;
   }
 
   /** Adds {@code step * offset + addend} to the state of each row. Its length is a power of two. */

@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 import static java.util.Objects.requireNonNull;
 
@@ -9,7 +10,11 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The codes of one block of rows, and what the accumulators derive from them, computed once. */
+/**
+ * The codes of one block of rows, and what the accumulators derive from them, computed once. A
+ * <i>subset</i> is rows of one code that are aggregated together in SIMD lanes: a run, or else all
+ * rows of the code.
+ */
 final class SlotRows {
   /** Up to this many masked SIMD passes are faster than one scalar pass. */
   private static final int MAX_MASKED_PASSES = INT_LANES / 4 + 1;
@@ -21,7 +26,8 @@ final class SlotRows {
 
   private final int[] lanes = new int[OffsetKernels.PASS_CODE_COUNT * INT_LANES];
   private final int[] rowCounts = new int[MAX_MASKED_CODES];
-  private final long[] sums = new long[MAX_MASKED_CODES];
+  private final CodeRuns runs = new CodeRuns();
+  private long[] sums = new long[MAX_MASKED_CODES];
   private int @Nullable [] codes;
   private int[] slots = {};
   private int[] fields = {};
@@ -29,6 +35,7 @@ final class SlotRows {
   private int codeCount;
   private int replicaCount;
   private boolean hasSlots;
+  private boolean hasRuns;
 
   /** {@code newCodes} is null if there is only one code. */
   void beginBlock(
@@ -38,6 +45,11 @@ final class SlotRows {
     codeCount = newCodeCount;
     replicaCount = newReplicaCount;
     hasSlots = false;
+    hasRuns =
+        newCodes != null
+            && codeCount > OffsetKernels.PASS_CODE_COUNT
+            && runs.findRuns(newCodes, rowCount);
+    sums = LongArrays.grow(sums, hasRuns ? runs.getRunCount() : 0, 0);
   }
 
   int getRowCount() {
@@ -48,7 +60,7 @@ final class SlotRows {
     return codeCount;
   }
 
-  int getFirstSlot(int code) {
+  private int getFirstSlot(int code) {
     return code * replicaCount;
   }
 
@@ -56,24 +68,30 @@ final class SlotRows {
     return replicaCount;
   }
 
-  /** Returns the passes of {@link #sumByCode} for offsets up to {@code maxOffset}. */
+  /** Returns the passes of {@link #sumSubsets} for offsets up to {@code maxOffset}. */
   int countMaskedPasses(int maxOffset) {
     int fieldCount = maxOffset >>> OffsetKernels.FIELD_BITS == 0 ? 1 : 2;
-    return codes == null ? 0 : fieldCount * Math.ceilDiv(codeCount, OffsetKernels.PASS_CODE_COUNT);
+    return codes == null || hasRuns ? 0 : fieldCount * Math.ceilDiv(codeCount, OffsetKernels.PASS_CODE_COUNT);
   }
 
   static boolean prefersMaskedPasses(int passCount) {
     return passCount <= MAX_MASKED_PASSES;
   }
 
-  /** Computes {@link #getCodeRowCount} and {@link #getCodeSum}. */
-  void sumByCode(int[] offsets, int maxOffset) {
-    if (codes == null) {
-      rowCounts[0] = rowCount;
-      sums[0] = OffsetKernels.sumOffsets(offsets, rowCount);
+  /** Computes {@link #getSubsetRowCount} and {@link #getSubsetSum}. */
+  void sumSubsets(int[] offsets, int maxOffset) {
+    if (hasRuns) {
+      for (int run = 0; run < runs.getRunCount(); run++) {
+        sums[run] = runs.sumOffsets(run, offsets);
+      }
       return;
     }
-    Arrays.fill(sums, 0);
+    if (codes == null) {
+      rowCounts[0] = rowCount;
+      sums[0] = OffsetKernels.sumOffsets(offsets, 0, rowCount);
+      return;
+    }
+    Arrays.fill(sums, 0, codeCount, 0);
     if (maxOffset >>> OffsetKernels.FIELD_BITS == 0) {
       OffsetKernels.sumByCode(codes, codeCount, offsets, rowCount, 0, lanes, rowCounts, sums);
       return;
@@ -91,15 +109,21 @@ final class SlotRows {
    */
   boolean prefersMaskedFields(int bitCount, int scalarPassCount) {
     int fieldCount = Math.max(1, Math.ceilDiv(bitCount, OffsetKernels.FIELD_BITS));
-    return codeCount <= MAX_MASKED_CODES
+    return hasRuns || codeCount <= MAX_MASKED_CODES
         && fieldCount * (countMaskedPasses(0) + 1) <= scalarPassCount * MAX_MASKED_PASSES;
   }
 
   /**
    * Like the method for offsets, for unsigned values of {@code bitCount} bits and several codes.
    */
-  void sumByCode(long[] values, int bitCount) {
-    Arrays.fill(sums, 0);
+  void sumSubsets(long[] values, int bitCount) {
+    if (hasRuns) {
+      for (int run = 0; run < runs.getRunCount(); run++) {
+        sums[run] = runs.sumValues(run, values);
+      }
+      return;
+    }
+    Arrays.fill(sums, 0, codeCount, 0);
     fields = IntArrays.grow(fields, rowCount, 0);
     for (int shift = 0; shift < Math.max(1, bitCount); shift += OffsetKernels.FIELD_BITS) {
       ArrayKernels.extractFields(values, rowCount, shift, OffsetKernels.FIELD_MASK, fields);
@@ -108,12 +132,32 @@ final class SlotRows {
     }
   }
 
-  long getCodeRowCount(int code) {
-    return rowCounts[code];
+  int getSubsetCount() {
+    return hasRuns ? runs.getRunCount() : codeCount;
   }
 
-  long getCodeSum(int code) {
-    return sums[code];
+  int getSubsetSlot(int subset) {
+    return getFirstSlot(hasRuns ? runs.getCode(subset) : subset);
+  }
+
+  long getSubsetRowCount(int subset) {
+    return hasRuns ? runs.countRows(subset) : rowCounts[subset];
+  }
+
+  long getSubsetSum(int subset) {
+    return sums[subset];
+  }
+
+  /** Whether {@link #findExtreme} serves the block. */
+  boolean hasContiguousSubsets() {
+    return codes == null || hasRuns;
+  }
+
+  /** Returns the greatest offset of {@code subset}, or the least if {@code inversion} is -1. */
+  int findExtreme(int subset, int[] offsets, int inversion) {
+    return hasRuns
+        ? runs.findExtreme(subset, offsets, inversion)
+        : OffsetKernels.findExtreme(offsets, 0, rowCount, inversion);
   }
 
   /** Adds 1 for each row to the state of one of its code's slots. */
@@ -122,15 +166,17 @@ final class SlotRows {
       DenseKernels.addConstant(getSlots(), rowCount, 1, states);
       return;
     }
-    sumByCode(codes, codeCount);
-    for (int code = 0; code < codeCount; code++) {
-      states[getFirstSlot(code)] += rowCounts[code];
+    if (!hasRuns) {
+      sumSubsets(codes, codeCount);
+    }
+    for (int subset = 0; subset < getSubsetCount(); subset++) {
+      states[getSubsetSlot(subset)] += getSubsetRowCount(subset);
     }
   }
 
   /** Like {@link #addRowCounts}, but adds any positive number for a code that has rows. */
   void markCodes(long[] states) {
-    if (codes == null || codeCount > MAX_MARKED_CODES) {
+    if (codes == null || hasRuns || codeCount > MAX_MARKED_CODES) {
       addRowCounts(states);
       return;
     }
