@@ -126,8 +126,11 @@ final class DecimalSums {
 
   /** Returns the rows of some slots that the consumer has not received. */
   long countRows(int firstSlot, int slotCount) {
+    if (slotRowCount == 0) {
+      return 0;
+    }
     long rowCount = 0;
-    for (int slot = firstSlot; slotRowCount > 0 && slot < firstSlot + slotCount; slot++) {
+    for (int slot = firstSlot; slot < firstSlot + slotCount; slot++) {
       rowCount += words[slot] >>> countShift;
     }
     return rowCount;

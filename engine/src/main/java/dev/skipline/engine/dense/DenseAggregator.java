@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.type.Representation;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class DenseAggregator {
   static final int MAX_REPLICAS = 8;
 
-  /** The most rows between two flushes. */
+  /** The most rows of one code between two flushes. */
   static final int MAX_ROW_COUNT = 1 << 20;
 
   /** Keeps replicated states within the L1 cache. */
@@ -48,7 +49,7 @@ public final class DenseAggregator {
   private int codeCount;
   private int replicaCount;
 
-  /** The rows announced since the slots were reset; 0 if the slots are not in use. */
+  /** Bounds the rows of any code since the slots were reset; 0 if the slots are not in use. */
   private int heldRowCount;
 
   /** The rows announced since the codes changed, and for the codes before, which predict them. */
@@ -60,6 +61,8 @@ public final class DenseAggregator {
   private @Nullable RowCounter countingSum;
 
   private long[] rowCounts = {};
+  private int[] occupiedCodes = {};
+  private long[] occupiedRowCounts = {};
 
   /** The row count of each code at the last {@link #listRecentGroups}; empty before it. */
   private long[] listedCounts = LongArrays.EMPTY_ARRAY;
@@ -88,7 +91,10 @@ public final class DenseAggregator {
       mergeSlots();
       createAccumulators(newInputs);
     } else if (heldRowCount + rowCount > MAX_ROW_COUNT) {
-      mergeSlots();
+      heldRowCount = (int) Math.max(1, findMaxRowCount());
+      if (heldRowCount > MAX_ROW_COUNT / 2) {
+        mergeSlots();
+      }
     }
     offeredRowCount += rowCount;
     if (heldRowCount == 0) {
@@ -207,6 +213,14 @@ public final class DenseAggregator {
         : countingSum.countRows(code * replicaCount, replicaCount);
   }
 
+  private long findMaxRowCount() {
+    long maxRowCount = 0;
+    for (int code = 0; code < codeCount; code++) {
+      maxRowCount = Math.max(maxRowCount, countRows(code));
+    }
+    return maxRowCount;
+  }
+
   /** Returns the groups of the rows that were added since the last call or flush. */
   public int[] listRecentGroups() {
     listedCounts = LongArrays.grow(listedCounts, codeCount);
@@ -253,8 +267,10 @@ public final class DenseAggregator {
   }
 
   private OccupiedCodes findOccupiedCodes(int firstCode, int endCode) {
-    int[] codes = new int[endCode - firstCode];
-    long[] codeRowCounts = new long[codes.length];
+    occupiedCodes = IntArrays.grow(occupiedCodes, endCode - firstCode, 0);
+    occupiedRowCounts = LongArrays.grow(occupiedRowCounts, endCode - firstCode, 0);
+    int[] codes = occupiedCodes;
+    long[] codeRowCounts = occupiedRowCounts;
     int count = 0;
     for (int code = firstCode; code < endCode; code++) {
       long rowCount = countRows(code);

@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums and row counts in one addition per row. The slots hold at most 2^20 rows, so a long holds
+ * Sums and row counts in one addition per row. A code has at most 2^20 rows, so a long holds
  * their count above a sum of 22-bit values; the higher bits of wider values are summed separately.
  */
 final class LongSumSlots extends SlotAccumulator implements RowCounter {

@@ -16,6 +16,9 @@ record OccupiedCodes(int[] codes, long[] rowCounts, int replicaCount) {
 
   static long sumRange(long[] states, int from, int count) {
     long sum = states[from];
+    if (count == 1) {
+      return sum;
+    }
     for (int replica = 1; replica < count; replica++) {
       sum += states[from + replica];
     }

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.ColumnChunk;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
@@ -42,6 +43,11 @@ final class ChunkAggregator {
   private final List<StrategyChooser> choosers = new ArrayList<>();
   private final ScanWorkerMemory.Charge charge;
 
+  /** The selected rows so far, and all rows of their pages. */
+  private long selectedRowCount;
+
+  private long pageRowCount;
+
   ChunkAggregator(Aggregator aggregator, ChunkReader reader) {
     this.aggregator = aggregator;
     this.reader = reader;
@@ -74,6 +80,8 @@ final class ChunkAggregator {
   void addRows(RowSelection selection) {
     reader.setSelectedPages(selection.getPages());
     int rowCount = selection.countRows();
+    selectedRowCount += rowCount;
+    pageRowCount += (long) Long.bitCount(selection.getPages()) * ColumnChunk.PAGE_ROWS;
     combinations.beginChunk(rowCount);
     groups.prepareChunk(rowCount);
     charge.declareBytes(
@@ -131,7 +139,8 @@ final class ChunkAggregator {
   private void divideByInput(RowSelection rows, int group, InputSet inputSet) {
     int rowCount = rows.countRows();
     List<ChunkInput> sharingInputs = new ArrayList<>(inputSet.members.size());
-    boolean isSparse = RowBlock.isSparse(rowCount, rows.getPages());
+    // A change of the shared inputs empties their slots, so the choice follows all rows so far.
+    boolean isSparse = selectedRowCount * RowBlock.MAX_SPARSITY < pageRowCount;
     List<Member> nullableMembers = new ArrayList<>();
     List<Member> boundedMembers = new ArrayList<>();
     for (Member member : inputSet.members) {
@@ -187,7 +196,10 @@ final class ChunkAggregator {
   private void addExtremes(
       AggregationPass shared, List<Member> members, int @Nullable [] groupIds) {
     for (Member member : members) {
-      member.strategies.flushCodeStates();
+      // States that are held back only weaken the bound.
+      if (groups.getCombinationCount() <= ExtremeBounds.MAX_CODE_COUNT) {
+        member.strategies.flushCodeStates();
+      }
       int matchCount = addDomain(
           shared.rows(),
           shared.group(),

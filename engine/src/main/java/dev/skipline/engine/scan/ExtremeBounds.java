@@ -18,7 +18,7 @@ final class ExtremeBounds {
   /** Limits within which finding the bound costs less than it saves. */
   private static final int MIN_ROW_COUNT = 1024;
 
-  private static final int MAX_CODE_COUNT = 256;
+  static final int MAX_CODE_COUNT = 256;
   private static final int MAX_GROUP_SPAN = 2048;
 
   /** A bound that keeps more than one row in so many costs more than it saves. */

@@ -52,7 +52,7 @@ final class GroupAssigner {
     dictionaries = new KeyDictionary[keys.size()];
     Arrays.setAll(dictionaries, key -> new KeyDictionary(aggregator, key));
     integerCoders = new IntegerCoder[keys.size()];
-    Arrays.setAll(integerCoders, _ -> new IntegerCoder());
+    Arrays.setAll(integerCoders, _ -> new IntegerCoder(keys.size() == 1));
   }
 
   List<ChunkExpression> getKeys() {

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -17,14 +18,19 @@ final class IntegerCoder {
   private static final int MIN_WIDENED_CODES = 512;
 
   private static final int MAX_WIDENED_CODES = 1 << 17;
-  private static final int MIN_ROWS_PER_CODE = 8;
 
-  /** A chunk with enough rows per code keeps its range if the whole span is so many times wider. */
+  /** Beside other keys, a range that is so many times wider would give too many combinations. */
   private static final int MAX_WIDENING = 4;
 
+  private final boolean isSoleKey;
   private long min = Long.MAX_VALUE;
   private long max = Long.MIN_VALUE;
   private long totalRowCount;
+  private boolean hasManyCodes;
+
+  IntegerCoder(boolean isSoleKey) {
+    this.isSoleKey = isSoleKey;
+  }
 
   /** Returns the codes for {@code rowCount} more rows; {@code stored} if its values have gaps. */
   CodedValues recodeChunk(CodedValues.Stored stored, int rowCount) {
@@ -40,10 +46,19 @@ final class IntegerCoder {
     max = Math.max(max, (chunkMin + codeCount - 1) | (MIN_WIDENED_CODES - 1));
     totalRowCount += rowCount;
     long span = LongMath.saturatedSubtract(max, min);
-    return codeCount >= MIN_WIDENED_CODES
-            && (span < (long) MAX_WIDENING * codeCount || rowCount < MIN_ROWS_PER_CODE * codeCount)
-            && span < Math.min(MAX_WIDENED_CODES, totalRowCount / MIN_ROWS_PER_CODE)
-        ? new Range(stored, (int) (chunkMin - min), min, (int) span + 1)
+    hasManyCodes = codeCount >= MIN_WIDENED_CODES || (hasManyCodes && isSoleKey);
+    if (!hasManyCodes || span >= Math.min(MAX_WIDENED_CODES, totalRowCount)) {
+      return new Range(stored, 0, chunkMin, codeCount);
+    }
+    if (!isSoleKey) {
+      return span < (long) MAX_WIDENING * codeCount
+          ? new Range(stored, (int) (chunkMin - min), min, (int) span + 1)
+          : new Range(stored, 0, chunkMin, codeCount);
+    }
+    // The range of an ascending key would otherwise change with every chunk.
+    int widenedCount = IntMath.ceilingPowerOfTwo((int) span + 1);
+    return min + widenedCount > min
+        ? new Range(stored, (int) (chunkMin - min), min, widenedCount)
         : new Range(stored, 0, chunkMin, codeCount);
   }
 

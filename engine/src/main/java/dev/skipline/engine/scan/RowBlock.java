@@ -17,8 +17,8 @@ final class RowBlock {
   /** Fewer rows are read by row number, which needs no page of slack in the output. */
   private static final int MIN_BITMAP_ROWS = 64;
 
-  /** With fewer rows per page, all columns share one list of rows and look them up. */
-  private static final int MIN_BITMAP_PAGE_ROWS = PAGE_ROWS / 32;
+  /** With fewer rows than one in so many, all columns share one list of rows and look them up. */
+  static final int MAX_SPARSITY = 32;
 
   private final long @Nullable [] bitmap;
   private final long pages;
@@ -56,8 +56,8 @@ final class RowBlock {
   }
 
   /** Whether {@code rowCount} rows in {@code pages} are read faster by row number. */
-  static boolean isSparse(int rowCount, long pages) {
-    return rowCount < Math.max(MIN_BITMAP_ROWS, Long.bitCount(pages) * MIN_BITMAP_PAGE_ROWS);
+  private static boolean isSparse(int rowCount, long pages) {
+    return rowCount < Math.max(MIN_BITMAP_ROWS, Long.bitCount(pages) * PAGE_ROWS / MAX_SPARSITY);
   }
 
   /** Whether the block has all rows that its selection has in {@link #getPages}. */

@@ -1,5 +1,8 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.vector.LongVector;
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import static dev.skipline.engine.TestExpressions.FACTORY;
 import static dev.skipline.engine.TestExpressions.addFilter;
 import static dev.skipline.engine.TestExpressions.createAggregate;
@@ -87,6 +90,92 @@ class NarrowScanTest extends ScanFixture {
                   createAggregate("sum", NUMBER),
                   createAggregate("sum", createCall("-", NUMBER, KEY)),
                   createAggregate("sum", MEASURE))));
+    }
+  }
+
+  /** The key ascends through several chunks, in runs that start at every lane. */
+  @Test
+  void aggregatesOfRunsAreExact() throws IOException {
+    for (int runLength : new int[] {5, 13, 17, 700}) {
+      clearSegments();
+      List<Batch> batches = new ArrayList<>();
+      for (int chunk = 0; chunk < CHUNK_COUNT; chunk++) {
+        int firstRow = chunk % 3 * CHUNK_ROWS;
+        List<Vector> columns = new ArrayList<>(generateChunk(1).columns());
+        columns.set(
+            1,
+            LongVector.of(
+                LongStream.range(firstRow, firstRow + CHUNK_ROWS)
+                    .map(row -> row / runLength - 300)
+                    .toArray()));
+        batches.add(new Batch(CHUNK_ROWS, columns));
+      }
+      addSegment(batches);
+      List<AggregateCall> aggregates =
+          Stream.of("sum", "min", "max", "count")
+              .flatMap(name -> Stream.of(createAggregate(name, NUMBER), createAggregate(name, MEASURE)))
+              .toList();
+      for (int minuteCount : new int[] {60, 45, 1}) {
+        Expression predicate = createCall("<", createCall("extract", "minute", TIME), minuteCount);
+        checkGroups(predicate, new ScanOutput.Groups(List.of(KEY), aggregates));
+        checkGroups(predicate, new ScanOutput.Groups(List.of(KEY), List.of()));
+      }
+    }
+  }
+
+  /** The slots get millions of the greatest values that they can hold, in one code or in many. */
+  @Test
+  void slotsAreEmptiedBeforeTheyOverflow() throws IOException {
+    int repeatCount = 500;
+    for (int keyCount : new int[] {40, 2000}) {
+      for (int frequentShare : new int[] {0, 10}) {
+        clearSegments();
+        addSegment(
+            List.of(
+                buildChunk(
+                    List.of(
+                        row -> (1L << 22) - 1 - row % 2,
+                        _ -> (long) random.nextInt(random.nextInt(20) < frequentShare ? 1 : keyCount)))));
+        var output =
+            new ScanOutput.Groups(
+                List.of(KEY), List.of(createAggregate("count"), createAggregate("sum", NUMBER)));
+        checkGroups(Expression.TRUE, output, repeatCount);
+      }
+    }
+  }
+
+  /** Each segment has another large dictionary, with NULL, and one of two small ones. */
+  @Test
+  void dictionariesOfKeysMayChange() throws IOException {
+    for (String prefix : List.of("host-", "+3538")) {
+      clearSegments();
+      for (int segment = 0; segment < 4; segment++) {
+        int first = 100_000 + 900 * segment;
+        int zoneOffset = segment / 3;
+        IntFunction<Object> names =
+            _ -> random.nextInt(4) == 0 ? null : prefix + (first + (int) Math.pow(8000, random.nextDouble()));
+        addSegment(
+            IntStream.range(0, CHUNK_COUNT)
+                .mapToObj(_ ->
+                    buildChunk(
+                        List.of(
+                            _ -> (long) random.nextInt(1000),
+                            _ -> (long) random.nextInt(3),
+                            _ -> 0.0,
+                            _ -> ZONES.get(zoneOffset + random.nextInt(3)),
+                            _ -> FIRST_MICROS,
+                            _ -> 0L,
+                            names)))
+                .toList());
+      }
+      Expression name = COLUMNS.getLast();
+      for (List<Expression> keys : List.of(List.of(name), List.of(name, ZONE), List.of(ZONE, KEY))) {
+        for (int limit : new int[] {1000, 100, 2}) {
+          checkGroups(
+              createCall("<", NUMBER, limit),
+              new ScanOutput.Groups(keys, List.of(createAggregate("sum", NUMBER))));
+        }
+      }
     }
   }
 
@@ -179,13 +268,19 @@ class NarrowScanTest extends ScanFixture {
   }
 
   private void checkGroups(Expression predicate, ScanOutput.Groups output) {
+    checkGroups(predicate, output, 1);
+  }
+
+  private void checkGroups(Expression predicate, ScanOutput.Groups output, int repeatCount) {
     Aggregator expected = new Aggregator(output, TestRows.createBudget());
     for (Batch chunk : chunks) {
       Batch matching = filterRows(chunk, predicate);
+      for (int repeat = 0; repeat < repeatCount; repeat++) {
       expected.addInput(matching::getColumn, matching.rowCount());
+}
     }
     assertSameRows(
-        mergeGroups(output, scanRepeatedly(predicate, output, true, 1)),
+        mergeGroups(output, scanRepeatedly(predicate, output, true, repeatCount)),
         TestRows.listRows(expected.buildFinalBatches()),
         output + " where " + predicate);
   }
