@@ -1,8 +1,5 @@
 package dev.skipline.broker.table;
 
-import java.util.function.Function;
-import dev.skipline.engine.plan.GroupSelection;
-import dev.skipline.engine.aggregate.GroupFilter;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.cache.GroupCollector;
@@ -29,6 +26,8 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.engine.aggregate.GroupFilter;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.AccessPlanner;
@@ -44,6 +43,7 @@ import dev.skipline.planner.database.TableQuery;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -285,13 +285,7 @@ public final class TableReader {
         return Optional.empty();
       }
       return new TopGroupsReader(
-              scanner,
-              cache,
-              history,
-              rollups,
-              reads,
-              top,
-              this::readOtherGroups, restrictedReader)
+              scanner, cache, history, rollups, reads, top, this::readOtherGroups, restrictedReader)
           .readGroups();
     }
     return rollups.steps().isEmpty()

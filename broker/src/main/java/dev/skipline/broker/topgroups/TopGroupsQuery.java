@@ -1,18 +1,18 @@
 package dev.skipline.broker.topgroups;
 
-import dev.skipline.engine.plan.GroupSelection;
-import dev.skipline.core.filter.LongDomain;
-import dev.skipline.core.filter.FilterTranslator;
-import dev.skipline.core.filter.Filter;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.plan.GroupRanking;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;

@@ -37,6 +37,7 @@ final class LongBlocks implements BoundedLongSet {
   private char[][] lists = {};
   private int[] sizes = {};
   private long[] @Nullable [] bitmaps = {};
+
   /** Keeps the compiler from removing the loads of {@link #prefetchLists}. */
   int prefetchedBits;
 

@@ -69,7 +69,9 @@ final class LongSet {
           freeBuffer();
         }
         int copiedCount =
-            findBounded() instanceof LongBitmap ? 1 : Math.min(count - index, buffer.length - bufferSize);
+            findBounded() instanceof LongBitmap
+                ? 1
+                : Math.min(count - index, buffer.length - bufferSize);
         System.arraycopy(values, index, buffer, bufferSize, copiedCount);
         bufferSize += copiedCount;
         index += copiedCount;

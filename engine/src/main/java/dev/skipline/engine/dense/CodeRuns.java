@@ -26,7 +26,8 @@ final class CodeRuns {
 
   /** Finds the runs of {@code codes[0..rowCount)}, and returns false if they are too short. */
   boolean findRuns(int[] codes, int rowCount) {
-    starts = IntArrays.grow(starts, rowCount / MIN_RUN_ROWS + MAX_EXCESS_RUNS + 2 * INT_LANES + 2, 0);
+    starts =
+        IntArrays.grow(starts, rowCount / MIN_RUN_ROWS + MAX_EXCESS_RUNS + 2 * INT_LANES + 2, 0);
     int count = 1;
     int row = 1;
     for (; row <= rowCount - INT_LANES; row += INT_LANES) {

@@ -1,6 +1,5 @@
 package dev.skipline.engine.dense;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.type.Representation;
@@ -9,6 +8,7 @@ import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.KeyRange;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,7 +100,8 @@ public final class DenseAggregator {
     if (heldRowCount == 0) {
       if (!supportsInputs
           || newCodeCount > MAX_CODE_COUNT
-          || Math.max(offeredRowCount, lastOfferedRowCount) < Math.max(MIN_ROW_COUNT, newCodeCount / MAX_CODES_PER_ROW)) {
+          || Math.max(offeredRowCount, lastOfferedRowCount)
+              < Math.max(MIN_ROW_COUNT, newCodeCount / MAX_CODES_PER_ROW)) {
         return false;
       }
       resetSlots(newCodeCount, rowCount);

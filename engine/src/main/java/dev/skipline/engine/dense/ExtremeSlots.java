@@ -1,6 +1,7 @@
 package dev.skipline.engine.dense;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.vector.DoubleVector;

@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums and row counts in one addition per row. A code has at most 2^20 rows, so a long holds
- * their count above a sum of 22-bit values; the higher bits of wider values are summed separately.
+ * Sums and row counts in one addition per row. A code has at most 2^20 rows, so a long holds their
+ * count above a sum of 22-bit values; the higher bits of wider values are summed separately.
  */
 final class LongSumSlots extends SlotAccumulator implements RowCounter {
   private static final int COUNT_SHIFT = 43;
@@ -96,7 +96,9 @@ final class LongSumSlots extends SlotAccumulator implements RowCounter {
     addSubsetSums(rows, range.first(), range.step());
   }
 
-  /** Adds the result of {@link SlotRows#sumSubsets}, whose values are offsets from {@code first}. */
+  /**
+   * Adds the result of {@link SlotRows#sumSubsets}, whose values are offsets from {@code first}.
+   */
   private void addSubsetSums(SlotRows rows, long first, long step) {
     prepareHighSums();
     for (int subset = 0; subset < rows.getSubsetCount(); subset++) {

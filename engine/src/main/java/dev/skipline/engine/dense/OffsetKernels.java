@@ -1,10 +1,10 @@
 package dev.skipline.engine.dense;
 
-import java.util.stream.IntStream;
 import static dev.skipline.storage.encoding.Species.INTS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 
@@ -20,7 +20,9 @@ final class OffsetKernels {
   private static final int COUNT_SHIFT = 24;
   private static final int STRIP_ROWS = INT_LANES << (COUNT_SHIFT - FIELD_BITS);
 
-  /** The vector at index {@code n} has all bits set in its last {@code n} lanes, and none before. */
+  /**
+   * The vector at index {@code n} has all bits set in its last {@code n} lanes, and none before.
+   */
   private static final int[] TAIL_MASKS =
       IntStream.range(0, 2 * INT_LANES).map(lane -> lane < INT_LANES ? 0 : -1).toArray();
 

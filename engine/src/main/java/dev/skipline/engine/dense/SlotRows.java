@@ -1,12 +1,12 @@
 package dev.skipline.engine.dense;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.storage.encoding.ArrayKernels;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,9 @@ final class SlotRows {
   /** Returns the passes of {@link #sumSubsets} for offsets up to {@code maxOffset}. */
   int countMaskedPasses(int maxOffset) {
     int fieldCount = maxOffset >>> OffsetKernels.FIELD_BITS == 0 ? 1 : 2;
-    return codes == null || hasRuns ? 0 : fieldCount * Math.ceilDiv(codeCount, OffsetKernels.PASS_CODE_COUNT);
+    return codes == null || hasRuns
+        ? 0
+        : fieldCount * Math.ceilDiv(codeCount, OffsetKernels.PASS_CODE_COUNT);
   }
 
   static boolean prefersMaskedPasses(int passCount) {
@@ -109,8 +111,9 @@ final class SlotRows {
    */
   boolean prefersMaskedFields(int bitCount, int scalarPassCount) {
     int fieldCount = Math.max(1, Math.ceilDiv(bitCount, OffsetKernels.FIELD_BITS));
-    return hasRuns || codeCount <= MAX_MASKED_CODES
-        && fieldCount * (countMaskedPasses(0) + 1) <= scalarPassCount * MAX_MASKED_PASSES;
+    return hasRuns
+        || codeCount <= MAX_MASKED_CODES
+            && fieldCount * (countMaskedPasses(0) + 1) <= scalarPassCount * MAX_MASKED_PASSES;
   }
 
   /**

@@ -1,8 +1,8 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.type.DataType;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.partition.BucketBounds;

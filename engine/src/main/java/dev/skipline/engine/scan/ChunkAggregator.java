@@ -1,6 +1,5 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.ColumnChunk;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
@@ -10,6 +9,7 @@ import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.dense.DenseAggregator;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -200,13 +200,14 @@ final class ChunkAggregator {
       if (groups.getCombinationCount() <= ExtremeBounds.MAX_CODE_COUNT) {
         member.strategies.flushCodeStates();
       }
-      int matchCount = addDomain(
-          shared.rows(),
-          shared.group(),
-          member,
-          groupIds == null
-              ? requireNonNull(member.input.findPlainColumn()).getNonNullDomain()
-              : ExtremeBounds.findImprovingValues(aggregator, member.input, groupIds));
+      int matchCount =
+          addDomain(
+              shared.rows(),
+              shared.group(),
+              member,
+              groupIds == null
+                  ? requireNonNull(member.input.findPlainColumn()).getNonNullDomain()
+                  : ExtremeBounds.findImprovingValues(aggregator, member.input, groupIds));
       member.bounds.recordMatches(matchCount, shared);
     }
   }

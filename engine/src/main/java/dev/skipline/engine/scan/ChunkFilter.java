@@ -134,15 +134,17 @@ final class ChunkFilter {
         return;
       }
       KeyIndex index = words == null ? KeyIndex.of(keys) : NumericKeyIndex.of(keys).getWords();
-      selection.retainFlaggedRows(new BlockSplitter(List.of()), block -> {
-        Vector values = words == null ? column.readTransient(block) : words.readWords(block);
-        index.findMembers(values, flags);
-        boolean[] nulls = values.nulls();
-        for (int row = 0; nulls != null && row < values.size(); row++) {
-          flags[row] &= !nulls[row];
-        }
-        return flags;
-      });
+      selection.retainFlaggedRows(
+          new BlockSplitter(List.of()),
+          block -> {
+            Vector values = words == null ? column.readTransient(block) : words.readWords(block);
+            index.findMembers(values, flags);
+            boolean[] nulls = values.nulls();
+            for (int row = 0; nulls != null && row < values.size(); row++) {
+              flags[row] &= !nulls[row];
+            }
+            return flags;
+          });
     }
   }
 

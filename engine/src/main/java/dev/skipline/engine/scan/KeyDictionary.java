@@ -1,10 +1,10 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.engine.vector.Vectors;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +96,8 @@ final class KeyDictionary {
         return;
       }
       LongVector added =
-          (LongVector) aggregator.internKeyValues(key, source.decodeCodes(missingCodes, missingCount));
+          (LongVector)
+              aggregator.internKeyValues(key, source.decodeCodes(missingCodes, missingCount));
       flagsNulls |= added.nulls() != null;
       for (int i = 0; i < missingCount; i++) {
         words[missingCodes[i]] = added.values()[i];

@@ -9,7 +9,6 @@ import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

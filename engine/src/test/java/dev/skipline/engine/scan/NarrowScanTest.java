@@ -1,8 +1,5 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.vector.LongVector;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import static dev.skipline.engine.TestExpressions.FACTORY;
 import static dev.skipline.engine.TestExpressions.addFilter;
 import static dev.skipline.engine.TestExpressions.createAggregate;
@@ -12,6 +9,7 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.TestRows;
@@ -23,6 +21,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -113,7 +113,8 @@ class NarrowScanTest extends ScanFixture {
       addSegment(batches);
       List<AggregateCall> aggregates =
           Stream.of("sum", "min", "max", "count")
-              .flatMap(name -> Stream.of(createAggregate(name, NUMBER), createAggregate(name, MEASURE)))
+              .flatMap(
+                  name -> Stream.of(createAggregate(name, NUMBER), createAggregate(name, MEASURE)))
               .toList();
       for (int minuteCount : new int[] {60, 45, 1}) {
         Expression predicate = createCall("<", createCall("extract", "minute", TIME), minuteCount);
@@ -135,7 +136,10 @@ class NarrowScanTest extends ScanFixture {
                 buildChunk(
                     List.of(
                         row -> (1L << 22) - 1 - row % 2,
-                        _ -> (long) random.nextInt(random.nextInt(20) < frequentShare ? 1 : keyCount)))));
+                        _ ->
+                            (long)
+                                random.nextInt(
+                                    random.nextInt(20) < frequentShare ? 1 : keyCount)))));
         var output =
             new ScanOutput.Groups(
                 List.of(KEY), List.of(createAggregate("count"), createAggregate("sum", NUMBER)));
@@ -153,7 +157,10 @@ class NarrowScanTest extends ScanFixture {
         int first = 100_000 + 900 * segment;
         int zoneOffset = segment / 3;
         IntFunction<Object> names =
-            _ -> random.nextInt(4) == 0 ? null : prefix + (first + (int) Math.pow(8000, random.nextDouble()));
+            _ ->
+                random.nextInt(4) == 0
+                    ? null
+                    : prefix + (first + (int) Math.pow(8000, random.nextDouble()));
         addSegment(
             IntStream.range(0, CHUNK_COUNT)
                 .mapToObj(_ ->
@@ -169,7 +176,8 @@ class NarrowScanTest extends ScanFixture {
                 .toList());
       }
       Expression name = COLUMNS.getLast();
-      for (List<Expression> keys : List.of(List.of(name), List.of(name, ZONE), List.of(ZONE, KEY))) {
+      for (List<Expression> keys :
+          List.of(List.of(name), List.of(name, ZONE), List.of(ZONE, KEY))) {
         for (int limit : new int[] {1000, 100, 2}) {
           checkGroups(
               createCall("<", NUMBER, limit),
@@ -276,8 +284,8 @@ class NarrowScanTest extends ScanFixture {
     for (Batch chunk : chunks) {
       Batch matching = filterRows(chunk, predicate);
       for (int repeat = 0; repeat < repeatCount; repeat++) {
-      expected.addInput(matching::getColumn, matching.rowCount());
-}
+        expected.addInput(matching::getColumn, matching.rowCount());
+      }
     }
     assertSameRows(
         mergeGroups(output, scanRepeatedly(predicate, output, true, repeatCount)),
