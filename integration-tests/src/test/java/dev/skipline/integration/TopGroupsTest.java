@@ -110,6 +110,26 @@ class TopGroupsTest {
       assertThat(countRowsRead(cluster, template.formatted("drifting")))
           .as("candidates that a day has omitted are read again")
           .isBetween(ROW_COUNT + 1L, 2L * ROW_COUNT);
+      String counted =
+          "SELECT steady, count(*), sum(amount) FROM d GROUP BY 1 HAVING %s ORDER BY 2 DESC, 1 LIMIT 20";
+      for (String condition :
+          List.of(
+              "count(*) >= 5",
+              "3000 < count(*)",
+              "count(*) BETWEEN 5 AND 3000",
+              "count(*) <> 7",
+              "count(amount) > 3000")) {
+        String sql = counted.formatted(condition);
+        assertThat(TestCluster.queryRows(connection, sql))
+            .as(sql)
+            .isEqualTo(TestCluster.queryRows(unpruned, sql));
+      }
+      assertThat(
+              cluster.queryRows(
+                  "SELECT max(bounded_top_groups) FROM system.queries WHERE query = '%s'"
+                      .formatted(counted.formatted("3000 < count(*)"))))
+          .as("a minimum count is applied to truncated partials")
+          .containsExactly("1");
       String distinct =
           "SELECT drifting, count(DISTINCT serial) FROM d GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 7";
       assertThat(TestCluster.queryRows(connection, distinct))

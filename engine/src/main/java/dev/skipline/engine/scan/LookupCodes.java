@@ -27,7 +27,7 @@ final class LookupCodes implements CodedValues {
 
   private final KeyLookup lookup;
   private final ChunkExpression key;
-  private final IntegerCoder integerCoder = new IntegerCoder();
+  private final IntegerCoder integerCoder = new IntegerCoder(true);
   private final Vector dictionary;
   private final ScanWorkerMemory.Charge charge;
 
