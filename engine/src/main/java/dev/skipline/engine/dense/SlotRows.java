@@ -112,8 +112,8 @@ final class SlotRows {
   boolean prefersMaskedFields(int bitCount, int scalarPassCount) {
     int fieldCount = Math.max(1, Math.ceilDiv(bitCount, OffsetKernels.FIELD_BITS));
     return hasRuns
-        || codeCount <= MAX_MASKED_CODES
-            && fieldCount * (countMaskedPasses(0) + 1) <= scalarPassCount * MAX_MASKED_PASSES;
+        || (codeCount <= MAX_MASKED_CODES
+            && fieldCount * (countMaskedPasses(0) + 1) <= scalarPassCount * MAX_MASKED_PASSES);
   }
 
   /**
