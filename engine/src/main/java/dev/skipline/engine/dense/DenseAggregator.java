@@ -8,6 +8,7 @@ import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.KeyRange;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,15 +25,20 @@ import org.jspecify.annotations.Nullable;
 public final class DenseAggregator {
   static final int MAX_REPLICAS = 8;
 
-  /** The most rows between two flushes. */
+  /** The most rows of one code between two flushes. */
   static final int MAX_ROW_COUNT = 1 << 20;
 
   /** Keeps replicated states within the L1 cache. */
   private static final int MAX_REPLICATED_SLOTS = 1024;
 
-  private static final int MAX_CODE_COUNT = 1 << 17;
+  private static final int MAX_CODE_COUNT = 1 << 18;
   private static final int MIN_ROW_COUNT = 128;
-  private static final int MIN_ROWS_PER_CODE = 4;
+
+  /** The keys and states of so many codes stay in the CPU cache while they are merged. */
+  private static final int MERGED_CODE_COUNT = 4096;
+
+  /** Clearing and searching this many slots costs as much as a row saves by its slot. */
+  private static final int MAX_CODES_PER_ROW = 2;
 
   private final Aggregator aggregator;
   private final UnaryOperator<int[]> groupsByCodes;
@@ -43,16 +49,20 @@ public final class DenseAggregator {
   private int codeCount;
   private int replicaCount;
 
-  /** The rows announced since the slots were reset; 0 if the slots are not in use. */
+  /** Bounds the rows of any code since the slots were reset; 0 if the slots are not in use. */
   private int heldRowCount;
 
-  /** The rows announced since the codes changed. */
+  /** The rows announced since the codes changed, and for the codes before, which predict them. */
   private long offeredRowCount;
+
+  private long lastOfferedRowCount;
 
   /** A sum, which counts the rows for free. */
   private @Nullable RowCounter countingSum;
 
   private long[] rowCounts = {};
+  private int[] occupiedCodes = {};
+  private long[] occupiedRowCounts = {};
 
   /** The row count of each code at the last {@link #listRecentGroups}; empty before it. */
   private long[] listedCounts = LongArrays.EMPTY_ARRAY;
@@ -81,13 +91,17 @@ public final class DenseAggregator {
       mergeSlots();
       createAccumulators(newInputs);
     } else if (heldRowCount + rowCount > MAX_ROW_COUNT) {
-      mergeSlots();
+      heldRowCount = (int) Math.max(1, findMaxRowCount());
+      if (heldRowCount > MAX_ROW_COUNT / 2) {
+        mergeSlots();
+      }
     }
     offeredRowCount += rowCount;
     if (heldRowCount == 0) {
       if (!supportsInputs
           || newCodeCount > MAX_CODE_COUNT
-          || offeredRowCount < Math.max(MIN_ROW_COUNT, MIN_ROWS_PER_CODE * newCodeCount)) {
+          || Math.max(offeredRowCount, lastOfferedRowCount)
+              < Math.max(MIN_ROW_COUNT, newCodeCount / MAX_CODES_PER_ROW)) {
         return false;
       }
       resetSlots(newCodeCount, rowCount);
@@ -200,6 +214,14 @@ public final class DenseAggregator {
         : countingSum.countRows(code * replicaCount, replicaCount);
   }
 
+  private long findMaxRowCount() {
+    long maxRowCount = 0;
+    for (int code = 0; code < codeCount; code++) {
+      maxRowCount = Math.max(maxRowCount, countRows(code));
+    }
+    return maxRowCount;
+  }
+
   /** Returns the groups of the rows that were added since the last call or flush. */
   public int[] listRecentGroups() {
     listedCounts = LongArrays.grow(listedCounts, codeCount);
@@ -216,6 +238,7 @@ public final class DenseAggregator {
 
   /** Moves the states to the aggregator. */
   public void flushStates() {
+    lastOfferedRowCount = offeredRowCount > 0 ? offeredRowCount : lastOfferedRowCount;
     offeredRowCount = 0;
     mergeSlots();
   }
@@ -225,7 +248,16 @@ public final class DenseAggregator {
       return;
     }
     heldRowCount = 0;
-    OccupiedCodes occupied = findOccupiedCodes();
+    for (int first = 0; first < codeCount; first += MERGED_CODE_COUNT) {
+      OccupiedCodes occupied =
+          findOccupiedCodes(first, Math.min(codeCount, first + MERGED_CODE_COUNT));
+      if (occupied.getCount() > 0) {
+        mergeCodes(occupied);
+      }
+    }
+  }
+
+  private void mergeCodes(OccupiedCodes occupied) {
     int[] groupIds = Arrays.copyOf(groupsByCodes.apply(occupied.codes()), occupied.getCount());
     for (int input = 0; input < inputs.length; input++) {
       aggregator.mergeStates(
@@ -235,11 +267,13 @@ public final class DenseAggregator {
     }
   }
 
-  private OccupiedCodes findOccupiedCodes() {
-    int[] codes = new int[codeCount];
-    long[] codeRowCounts = new long[codeCount];
+  private OccupiedCodes findOccupiedCodes(int firstCode, int endCode) {
+    occupiedCodes = IntArrays.grow(occupiedCodes, endCode - firstCode, 0);
+    occupiedRowCounts = LongArrays.grow(occupiedRowCounts, endCode - firstCode, 0);
+    int[] codes = occupiedCodes;
+    long[] codeRowCounts = occupiedRowCounts;
     int count = 0;
-    for (int code = 0; code < codeCount; code++) {
+    for (int code = firstCode; code < endCode; code++) {
       long rowCount = countRows(code);
       codes[count] = code;
       codeRowCounts[count] = rowCount;
