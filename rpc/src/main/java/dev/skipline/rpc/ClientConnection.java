@@ -39,9 +39,9 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection extends FrameHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final long MISMATCH_RETRY_SECONDS = 5;
-  private static final long TICK_MILLIS = 25;
-  private static final long MAX_TICK_LATENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-  private static final long PING_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_PING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_PING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int PING_DELAY_DIVISOR = 4;
   private static final long CLOSE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
@@ -89,12 +89,14 @@ final class ClientConnection extends FrameHandler {
   private long nextCallId;
   private boolean tickScheduled;
 
-  /** When the scheduled tick is due. */
-  private long tickNanos;
-
+  private long lastCallNanos;
   private boolean pingSent;
   private long silentSinceNanos;
   private volatile long silenceNanos;
+
+  /** Whether a caller acts on brief silences. */
+  private volatile boolean isWatched;
+
   private volatile @Nullable String closeReason;
 
   ClientConnection(
@@ -136,6 +138,14 @@ final class ClientConnection extends FrameHandler {
     return silenceNanos;
   }
 
+  /** Like {@link #getSilenceNanos}, and from now on pings early. */
+  long watchSilence() {
+    if (!isWatched) {
+      isWatched = true;
+    }
+    return silenceNanos;
+  }
+
   <R> CompletableFuture<R> startCall(
       RpcMethod<?, R> method,
       String incarnationId,
@@ -158,8 +168,9 @@ final class ClientConnection extends FrameHandler {
         call.result().completeExceptionally(createFailure(versionMismatch));
         return;
       }
+      lastCallNanos = System.nanoTime();
       if (pendingCalls.isEmpty() && !pingSent) {
-        silentSinceNanos = System.nanoTime();
+        silentSinceNanos = lastCallNanos;
       }
       long callId = ++nextCallId;
       pendingCalls.put(callId, call);
@@ -213,20 +224,15 @@ final class ClientConnection extends FrameHandler {
   private void scheduleTick() {
     if (!tickScheduled && !pendingCalls.isEmpty()) {
       tickScheduled = true;
-      tickNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
-      var _ = eventLoop.schedule(this::checkCalls, TICK_MILLIS, TimeUnit.MILLISECONDS);
+      CallTicker.requestTick(eventLoop, this::checkCalls);
     }
   }
 
   /** Applies timeouts, forwards cancellations and probes a silent peer. */
-  private void checkCalls() {
+  private void checkCalls(long now, long stallNanos) {
     tickScheduled = false;
-    long now = System.nanoTime();
     // While this process or its event loop was stalled, an answer could not be read.
-    long stallNanos = now - tickNanos - MAX_TICK_LATENESS_NANOS;
-    if (stallNanos > 0) {
-      silentSinceNanos += Math.min(stallNanos, now - silentSinceNanos);
-    }
+    silentSinceNanos += Math.min(stallNanos, Math.max(0, now - silentSinceNanos));
     List<Long> endedCallIds = new ArrayList<>(0);
     pendingCalls.forEach((callId, call) -> {
       if (call.result().isDone() || now - call.deadlineNanos() >= 0) {
@@ -241,12 +247,22 @@ final class ClientConnection extends FrameHandler {
         failCalls("no response to a ping");
         closeChannel();
       }
-    } else if (!pendingCalls.isEmpty() && now - silentSinceNanos >= PING_AFTER_NANOS) {
+    } else if (!pendingCalls.isEmpty() && now - silentSinceNanos >= computePingDelay(now)) {
       pingSent = true;
       silentSinceNanos = now;
       writer.addFrame(Frame.createEmpty(RpcMethod.PING.getFrameType(), ++nextCallId));
     }
     scheduleTick();
+  }
+
+  /** The longer the newest call has run, the less a late detection adds to its latency. */
+  private long computePingDelay(long nowNanos) {
+    return isWatched
+        ? Math.clamp(
+            (nowNanos - lastCallNanos) / PING_DELAY_DIVISOR,
+            MIN_PING_DELAY_NANOS,
+            MAX_PING_DELAY_NANOS)
+        : MAX_PING_DELAY_NANOS;
   }
 
   /** Tells the peer that a call has timed out or was canceled. */

@@ -26,7 +26,12 @@ public final class RpcClient implements AutoCloseable {
 
   private record Route(NodeAddress address, TrafficClass trafficClass, int connectionIndex) {}
 
+  private record PingTarget(NodeAddress address, RpcMethod<Empty, Empty> method) {}
+
+  private record Ping(CompletableFuture<Empty> result, long startNanos) {}
+
   private final Map<Route, ClientConnection> connections = new ConcurrentHashMap<>();
+  private final Map<PingTarget, Ping> sharedPings = new ConcurrentHashMap<>();
   private final EventLoops eventLoops = new EventLoops("rpc-client");
   private final RelayRouter relayRouter = new RelayRouter(this);
   private final SslContext tls;
@@ -139,11 +144,30 @@ public final class RpcClient implements AutoCloseable {
   }
 
   /**
+   * Returns the pending ping of {@code method} to {@code address}, or one that began within {@code
+   * maxAge}, or else a new one. Callers share the result, so they must not cancel it.
+   */
+  public CompletableFuture<Empty> sharePing(
+      NodeAddress address, RpcMethod<Empty, Empty> method, Duration maxAge, Duration timeout) {
+    long nowNanos = System.nanoTime();
+    return sharedPings
+        .compute(
+            new PingTarget(address, method),
+            (_, last) ->
+                last != null
+                        && (!last.result.isDone() || nowNanos - last.startNanos < maxAge.toNanos())
+                    ? last
+                    : new Ping(call(address, method, Empty.INSTANCE, timeout), nowNanos))
+        .result;
+  }
+
+  /**
    * Returns how long a ping to {@code address} has gone unanswered; 0 for a responsive or idle
-   * peer.
+   * peer. A connection whose silence has been read pings after 50 ms instead of 500.
    */
   public long getSilenceNanos(NodeAddress address) {
-    return measureSilence(new Route(address, TrafficClass.QUERY, 0));
+    ClientConnection connection = connections.get(new Route(address, TrafficClass.QUERY, 0));
+    return connection == null ? 0 : connection.watchSilence();
   }
 
   /** Returns a faster form of {@link #getSilenceNanos} for one address. It is thread-safe. */
@@ -156,17 +180,13 @@ public final class RpcClient implements AutoCloseable {
         connection = connections.get(route);
         cached.set(connection);
       }
-      return connection == null ? 0 : connection.getSilenceNanos();
+      return connection == null ? 0 : connection.watchSilence();
     };
   }
 
-  /** Like {@link #getSilenceNanos(NodeAddress)}, for the connection that carries bulk methods. */
+  /** Returns the silence of the connection that carries bulk methods, which pings after 500 ms. */
   public long getBulkSilenceNanos(NodeAddress address) {
-    return measureSilence(new Route(address, TrafficClass.BULK, 0));
-  }
-
-  private long measureSilence(Route route) {
-    ClientConnection connection = connections.get(route);
+    ClientConnection connection = connections.get(new Route(address, TrafficClass.BULK, 0));
     return connection == null ? 0 : connection.getSilenceNanos();
   }
 

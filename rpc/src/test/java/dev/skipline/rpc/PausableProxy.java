@@ -10,12 +10,14 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Forwards loopback connections to a port. While paused, it keeps them open and silent. */
 public final class PausableProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Queue<Socket> clients = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger writeCount = new AtomicInteger();
   private volatile boolean isPaused;
   private volatile boolean refusesConnections;
   private volatile boolean ignoresNewConnections;
@@ -50,6 +52,7 @@ public final class PausableProxy implements AutoCloseable {
               while (isPaused) {
                 Thread.sleep(5);
               }
+              writeCount.incrementAndGet();
               target.getOutputStream().write(buffer, 0, count);
             }
           }
@@ -59,6 +62,11 @@ public final class PausableProxy implements AutoCloseable {
 
   public NodeAddress getAddress() {
     return new NodeAddress("localhost", listener.getLocalPort());
+  }
+
+  /** Returns the writes that it has made, in both directions. */
+  public int getWriteCount() {
+    return writeCount.get();
   }
 
   public void pauseTraffic() {

@@ -3,6 +3,7 @@ package dev.skipline.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.io.Closer;
 import dev.skipline.core.codec.RecordCodec;
@@ -123,6 +124,38 @@ class RpcTest {
       proxy.resetConnections();
       assertThat(router.findRoute(target, TrafficClass.QUERY, relays)).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pingsRarelyDuringALongCall(boolean isWatched) throws Exception {
+    server.register(ECHO, _ -> new CompletableFuture<>());
+    try (PausableProxy proxy = new PausableProxy(address.port())) {
+      client.callBlocking(proxy.getAddress(), RpcMethod.PING, Empty.INSTANCE, TIMEOUT);
+      if (isWatched) {
+        assertThat(client.getSilenceNanos(proxy.getAddress())).isZero();
+      }
+      var _ = client.call(proxy.getAddress(), ECHO, new byte[0], TIMEOUT);
+      Thread.sleep(1000);
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      int firstWriteCount = proxy.getWriteCount();
+      Thread.sleep(1000);
+      long pingCount = (proxy.getWriteCount() - firstWriteCount) / 2;
+      assertThat(pingCount).isLessThanOrEqualTo(1 + stopwatch.elapsed().toMillis() / 250);
+    }
+  }
+
+  @Test
+  void sharesPendingAndRecentPings() {
+    RpcMethod<Empty, Empty> method = new RpcMethod<>("probe", Empty.class, Empty.class);
+    CompletableFuture<Empty> answer = new CompletableFuture<>();
+    server.register(method, _ -> answer);
+    CompletableFuture<Empty> ping = client.sharePing(address, method, Duration.ZERO, TIMEOUT);
+    assertThat(client.sharePing(address, method, Duration.ZERO, TIMEOUT)).isSameAs(ping);
+    answer.complete(Empty.INSTANCE);
+    assertThat(ping).succeedsWithin(TIMEOUT);
+    assertThat(client.sharePing(address, method, Duration.ofHours(1), TIMEOUT)).isSameAs(ping);
+    assertThat(client.sharePing(address, method, Duration.ZERO, TIMEOUT)).isNotSameAs(ping);
   }
 
   @Test

@@ -80,7 +80,7 @@ final class Hedger<T> {
           attempt.hedgeNanos = nowNanos;
           var _ = sender.applyAsInt(stalled);
         }
-      } else if (attempt.node.isUnresponsive()) {
+      } else if (hasSilentNode(attempt, nowNanos)) {
         markHedged(attempt, nowNanos);
         var _ = sender.applyAsInt(attempt.tasks);
       } else if (isSlow(attempt, nowNanos - delayNanos, hasFewRunning)
@@ -91,6 +91,18 @@ final class Hedger<T> {
             .chargeHedge(sender.applyAsInt(attempt.tasks), estimateCpuNanos(attempt));
       }
     }
+  }
+
+  /**
+   * Returns whether the request's node has been silent for too long. A request that has already run
+   * for seconds outwaits a garbage collection, which costs less than repeating it.
+   */
+  private boolean hasSilentNode(Attempt<T> attempt, long nowNanos) {
+    return attempt.node.isUnresponsive()
+        && attempt.node.getSilenceNanos()
+            >= Math.min(
+                RoutingPolicy.LASTING_SILENCE_NANOS,
+                (nowNanos - attempt.startNanos) / RoutingPolicy.TOLERATED_SILENCE_DIVISOR);
   }
 
   private void markHedged(Attempt<T> attempt, long nowNanos) {

@@ -14,6 +14,9 @@ public final class RoutingPolicy {
   /** After this long, its running requests are hedged regardless of the hedge budget. */
   static final long UNRESPONSIVE_SILENCE_NANOS = MILLISECONDS.toNanos(200);
 
+  /** An older request is hedged only once the silence reaches its age over this divisor. */
+  public static final int TOLERATED_SILENCE_DIVISOR = 3;
+
   /** Until then, hedges avoid silent nodes too: the broker's own link may be at fault. */
   public static final long LASTING_SILENCE_NANOS = MILLISECONDS.toNanos(2000);
 

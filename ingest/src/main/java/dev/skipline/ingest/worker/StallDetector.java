@@ -9,16 +9,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Finds the nodes that a write should not wait for, by pinging all while one of its calls is slow.
- * It counts rounds, not time, so that a pause of this process blames no node. Thread-safe.
+ * Concurrent writes share their pings. It counts rounds, not time, so that a pause of this process
+ * blames no node. Thread-safe.
  */
 final class StallDetector {
   static final Duration ROUND_INTERVAL = Duration.ofMillis(250);
 
   private static final int LOAD_ROUND_COUNT = 5;
   private static final int REWRITE_ROUND_COUNT = 60;
+  private static final Duration MIN_ROUND_DISTANCE = ROUND_INTERVAL.multipliedBy(9).dividedBy(10);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(15);
 
   private static final class Probe {
@@ -30,6 +33,10 @@ final class StallDetector {
   private final RpcClient client;
   private final int delayRoundCount;
   private final int stalledRoundCount;
+
+  /** A node is pinged five times within the time after which it counts as stalled. */
+  private final Duration maxPingAge;
+
   private final Map<Integer, Probe> probes = new HashMap<>();
   private long roundNanos = System.nanoTime() - ROUND_INTERVAL.toNanos();
 
@@ -37,6 +44,7 @@ final class StallDetector {
     this.client = client;
     this.delayRoundCount = delayRoundCount;
     this.stalledRoundCount = stalledRoundCount;
+    maxPingAge = MIN_ROUND_DISTANCE.multipliedBy(stalledRoundCount / LOAD_ROUND_COUNT);
   }
 
   static StallDetector createForLoad(RpcClient client) {
@@ -54,16 +62,17 @@ final class StallDetector {
   }
 
   /**
-   * Runs a round if one is due. Returns the stalled among {@code nodes}, unless fewer than {@code
+   * Runs a round if one is due. Returns the stalled among the listed nodes, unless fewer than {@code
    * requiredCount} others answer, in which case waiting is the write's only chance.
    */
   synchronized List<StorageNodeInfo> findStalledNodes(
-      List<StorageNodeInfo> nodes, int requiredCount) {
+      Supplier<List<StorageNodeInfo>> listNodes, int requiredCount) {
     long nowNanos = System.nanoTime();
-    if (nowNanos - roundNanos < ROUND_INTERVAL.toNanos() * 9 / 10) {
+    if (nowNanos - roundNanos < MIN_ROUND_DISTANCE.toNanos()) {
       return List.of();
     }
     roundNanos = nowNanos;
+    List<StorageNodeInfo> nodes = listNodes.get();
     for (StorageNodeInfo node : nodes) {
       boolean isNew = !probes.containsKey(node.id());
       Probe probe = getProbe(node);
@@ -71,7 +80,7 @@ final class StallDetector {
       probe.failedRoundCount = isNew || probe.hasAnswered ? 0 : probe.failedRoundCount + 1;
       if (probe.ping.isDone()) {
         probe.ping =
-            client.call(node.address(), FileProtocol.PING_DRIVE, Empty.INSTANCE, PING_TIMEOUT);
+            client.sharePing(node.address(), FileProtocol.PING_DRIVE, maxPingAge, PING_TIMEOUT);
       }
     }
     return nodes.stream().filter(node -> getProbe(node).hasAnswered).count() < requiredCount

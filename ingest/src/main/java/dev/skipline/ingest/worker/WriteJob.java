@@ -46,6 +46,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -257,10 +258,10 @@ public final class WriteJob implements AutoCloseable {
 
   private void checkDependencies(Collection<NodeAddress> dependencies) {
     // A node that was excluded for another reason may still hold runs.
-    List<StorageNodeInfo> candidates =
-        nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
+    Supplier<List<StorageNodeInfo>> listCandidates =
+        () -> nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
     for (StorageNodeInfo node :
-        stallDetector.findStalledNodes(candidates, write.placement().replicaCount())) {
+        stallDetector.findStalledNodes(listCandidates, write.placement().replicaCount())) {
       recordFailure(
           new NodeFailure(
               node.id(),
