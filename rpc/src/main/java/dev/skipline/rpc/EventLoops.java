@@ -25,9 +25,16 @@ final class EventLoops implements AutoCloseable {
           new MultiThreadIoEventLoopGroup(
               threadCount, new DefaultThreadFactory(prefix, true), NioIoHandler.newFactory());
       // A thread that started on first use could inherit the low priority of a load's thread.
-      group.forEach(loop -> loop.execute(() -> {}));
+      group.forEach(loop -> loop.execute(() -> prepareThread(trafficClass)));
       group.forEach(loop -> loop.terminationFuture().addListener(_ -> checkClosed(prefix)));
       groups.put(trafficClass, group);
+    }
+  }
+
+  /** A query waits for the last of its nodes, so its messages must not wait for a core. */
+  private static void prepareThread(TrafficClass trafficClass) {
+    if (trafficClass != TrafficClass.TRANSFER) {
+      TimeSlices.shortenCurrentSlice();
     }
   }
 
