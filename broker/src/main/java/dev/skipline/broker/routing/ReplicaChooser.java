@@ -31,6 +31,12 @@ public final class ReplicaChooser {
    */
   private static final double COLD_AWAY_FROM_HOME_FACTOR = 50;
 
+  /**
+   * The requests that a small task must save by leaving its home, per unit of disk utilization. No
+   * task saves more than one, so all stay at home once the disks are half busy.
+   */
+  private static final double MISS_REQUEST_COUNT = 2;
+
   private static final double AVOIDED_NODE_FACTOR = 1e4;
 
   /** Keeps a cost finite. */
@@ -47,6 +53,9 @@ public final class ReplicaChooser {
 
     /** Whether the query is expected to use the node, even if it has no task yet. */
     boolean isPlanned;
+
+    /** Whether it is the home replica of one of the query's tasks. */
+    boolean isHome;
 
     /** The small tasks that it holds, and their weight without those of planned nodes. */
     final List<SmallTask> smallTasks = new ArrayList<>(0);
@@ -67,10 +76,12 @@ public final class ReplicaChooser {
 
   private static final class SmallTask {
     final StoredFile file;
+    final long rowCount;
     boolean isCovered;
 
-    SmallTask(StoredFile file) {
+    SmallTask(StoredFile file, long rowCount) {
       this.file = file;
+      this.rowCount = rowCount;
     }
   }
 
@@ -78,6 +89,9 @@ public final class ReplicaChooser {
   private final Multiset<Integer> avoidedNodeIds;
   private final Int2ObjectMap<Candidate> candidates = new Int2ObjectOpenHashMap<>();
   private final long nowNanos = System.nanoTime();
+
+  /** Whether small tasks leave a home that is not planned, even if their data is cold. */
+  private boolean usesCover;
 
   /**
    * Creates a chooser that prefers the replicas that occur least often in {@code avoidedNodeIds}.
@@ -97,21 +111,47 @@ public final class ReplicaChooser {
       return;
     }
     List<Candidate> largeTaskHomes = new ArrayList<>();
+    List<SmallTask> smallTasks = new ArrayList<>();
     for (T task : tasks) {
       StoredFile file = getFile.apply(task);
-      if (getRowCount.applyAsLong(task) < LARGE_TASK_ROWS) {
-        addWeight(new SmallTask(file), 1);
-      } else if (!file.replicas().isEmpty()) {
-        Candidate home = findCandidate(file.replicas().get(file.getHomeIndex()));
-        if (home != null) {
-          largeTaskHomes.add(home);
-        }
+      long rowCount = getRowCount.applyAsLong(task);
+      if (rowCount < LARGE_TASK_ROWS) {
+        smallTasks.add(new SmallTask(file, rowCount));
+        addWeight(smallTasks.getLast(), 1);
+      } else if (findHome(file) instanceof Candidate home) {
+        largeTaskHomes.add(home);
       }
     }
+    largeTaskHomes.forEach(home -> home.isHome = true);
     largeTaskHomes.forEach(this::addToCover);
     for (Candidate best = findBestCover(); best != null; best = findBestCover()) {
       addToCover(best);
     }
+    usesCover = isCoverCheaper(smallTasks);
+  }
+
+  /** Compares the requests that the cover saves with the page cache misses that it risks. */
+  private boolean isCoverCheaper(List<SmallTask> smallTasks) {
+    double movedWeight = 0;
+    for (SmallTask task : smallTasks) {
+      if (findHome(task.file) instanceof Candidate home) {
+        home.isHome = true;
+        movedWeight += home.isPlanned ? 0 : 1 + task.rowCount / LARGE_TASK_ROWS;
+      }
+    }
+    int savedCount = 0;
+    double utilizationSum = 0;
+    for (Candidate candidate : candidates.values()) {
+      savedCount += (candidate.isHome ? 1 : 0) - (candidate.isPlanned ? 1 : 0);
+      utilizationSum += candidate.diskUtilization;
+    }
+    return savedCount > MISS_REQUEST_COUNT * movedWeight * utilizationSum / candidates.size();
+  }
+
+  private @Nullable Candidate findHome(StoredFile file) {
+    return file.replicas().isEmpty()
+        ? null
+        : findCandidate(file.replicas().get(file.getHomeIndex()));
   }
 
   /** Adds a task to its replicas' weights if {@code sign} is 1, and removes it if it is -1. */
@@ -158,9 +198,13 @@ public final class ReplicaChooser {
    * left.
    */
   public @Nullable RoutedNode chooseReplica(StoredFile file, long rowCount, IntPredicate excluded) {
-    double size = Math.min(1, rowCount / LARGE_TASK_ROWS);
+    boolean followsCover =
+        usesCover
+            && rowCount < LARGE_TASK_ROWS
+            && !(findHome(file) instanceof Candidate home && home.isPlanned);
+    double size = followsCover ? 0 : Math.min(1, rowCount / LARGE_TASK_ROWS);
     double awayFactor = AWAY_FROM_HOME_FACTOR * (1 - size) + LARGE_AWAY_FROM_HOME_FACTOR * size;
-    awayFactor *= computeColdFactor(file);
+    awayFactor *= followsCover ? 1 : computeColdFactor(file);
     double newNodeFactor = NEW_NODE_FACTOR * (1 - size) + LARGE_NEW_NODE_FACTOR * size;
     Candidate best = null;
     double bestCost = Double.POSITIVE_INFINITY;
@@ -201,7 +245,7 @@ public final class ReplicaChooser {
       return 1;
     }
     // The files that make their home a hot spot are worth a second cached copy.
-    Candidate home = findCandidate(file.replicas().get(file.getHomeIndex()));
+    Candidate home = findHome(file);
     if (home != null && home.node.isShortOfCpu(utilization)) {
       return 1;
     }

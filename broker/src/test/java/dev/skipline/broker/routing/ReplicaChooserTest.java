@@ -34,6 +34,8 @@ class ReplicaChooserTest {
 
   private Router router;
   private long simulatedNanos = System.nanoTime();
+  private double simulatedDiskUtilization;
+  private long taskRowCount = 1000;
 
   @BeforeEach
   void createRouter() {
@@ -74,7 +76,7 @@ class ReplicaChooserTest {
     for (int query = 0; query < queryCount; query++) {
       for (int id = 0; id < NODE_COUNT; id++) {
         utilizations[id] *= 0.99;
-        getNode(id).recordLoad(new NodeLoad(utilizations[id], 4, 1 << 30, 0, 0, 0, 1));
+        getNode(id).recordLoad(new NodeLoad(utilizations[id], 4, 1 << 30, 0, 0, simulatedDiskUtilization, 1));
         getNode(id).recordLatency(0, 0, simulatedNanos);
       }
       router.updateExcessPenalties(simulatedNanos);
@@ -85,11 +87,11 @@ class ReplicaChooserTest {
       List<StoredFile> tasks = files.subList(start, start + taskCount);
       ReplicaChooser chooser = new ReplicaChooser(router, HashMultiset.create());
       if (plansCover) {
-        chooser.planCover(tasks, file -> file, _ -> 1000);
+        chooser.planCover(tasks, file -> file, _ -> taskRowCount);
       }
       Multiset<Integer> nodeIds = HashMultiset.create();
       tasks.forEach(file ->
-          nodeIds.add(requireNonNull(chooser.chooseReplica(file, 1000, _ -> false)).getId()));
+          nodeIds.add(requireNonNull(chooser.chooseReplica(file, taskRowCount, _ -> false)).getId()));
       requestCount += nodeIds.elementSet().size();
       for (int id : nodeIds.elementSet()) {
         // A request costs as much as three tasks.
@@ -126,6 +128,21 @@ class ReplicaChooserTest {
   void hotSpotKeepsItsFilesOnlyIfDisksAreScarce() {
     assertThat(staysAtBusyHome(0.03)).isFalse();
     assertThat(staysAtBusyHome(0.6)).isTrue();
+  }
+
+  @Test
+  void coverYieldsToHomeReplicasOnlyIfItSavesLessThanMissesCost() {
+    simulatedDiskUtilization = 0.07;
+    for (long rowCount : new long[] {1000, 150_000}) {
+      taskRowCount = rowCount;
+      Result home = routeQueries(300, 40, false);
+      Result covered = routeQueries(300, 40, true);
+      assertThat(covered.nodesPerQuery).isLessThan(0.6 * home.nodesPerQuery);
+      assertThat(covered.busiestOverMean).isLessThan(1.25);
+    }
+    simulatedDiskUtilization = 0.6;
+    assertThat(routeQueries(300, 40, true).nodesPerQuery)
+        .isGreaterThan(0.95 * routeQueries(300, 40, false).nodesPerQuery);
   }
 
   @Test

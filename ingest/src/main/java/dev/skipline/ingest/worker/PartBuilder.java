@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 /** The second phase of a {@link Shuffle}: has the segments built, and writes the manifests. */
 final class PartBuilder {
 
-  /** The size up to which days of a rollup share their nodes. Reading it takes about 1 ms. */
-  private static final long COLOCATED_ROLLUP_BYTES = 8 << 20;
+  /** The size up to which days of a rollup share their nodes. A query reads few of its columns. */
+  private static final long COLOCATED_ROLLUP_BYTES = 64 << 20;
 
   private static final int MAX_COLOCATED_DAY_COUNT = 32;
 
@@ -227,16 +227,21 @@ final class PartBuilder {
    */
   private @Nullable Bucket findRollupBucket(int projectionId, BuildPlanner.Group group) {
     Table table = job.findCurrentTable();
-    long dayCount = COLOCATED_ROLLUP_BYTES * group.days().size() / (1 + group.taskWeight());
-    return dayCount > 1
-            && table != null
-            && table.isLearned(projectionId)
-            && ProjectionLayout.of(schema, projectionId).rollup() != null
-        ? Bucket.ofRollupDays(
-            projectionId,
-            group.days().getLast(),
-            (int) Long.highestOneBit(Math.min(dayCount, MAX_COLOCATED_DAY_COUNT)))
-        : null;
+    if (table == null
+        || !table.isLearned(projectionId)
+        || ProjectionLayout.of(schema, projectionId).rollup() == null) {
+      return null;
+    }
+    // The part of one load must join its day, so the size is that of a whole day.
+    long dayBytes =
+        table.getParts(projectionId).getPartsByDay().values().stream()
+            .mapToLong(dayParts -> dayParts.stream().mapToLong(Part::getSegmentBytes).sum())
+            .reduce(group.taskWeight() * group.selections().size() / group.days().size(), Math::max);
+    long dayCount = Math.min(COLOCATED_ROLLUP_BYTES / (1 + dayBytes), MAX_COLOCATED_DAY_COUNT);
+    return dayCount == 0
+        ? null
+        : Bucket.ofRollupDays(
+            projectionId, group.days().getLast(), (int) Long.highestOneBit(dayCount));
   }
 
   /** Returns the hash ranges of the tasks that have built a segment of {@code day}. */
