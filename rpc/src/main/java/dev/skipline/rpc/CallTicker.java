@@ -32,7 +32,9 @@ final class CallTicker {
 
   private CallTicker() {}
 
-  /** Calls {@code listener} once, at the next tick of {@code eventLoop}, which must be the caller. */
+  /**
+   * Calls {@code listener} once, at the next tick of {@code eventLoop}, which must be the caller.
+   */
   static void requestTick(EventLoop eventLoop, Listener listener) {
     CallTicker ticker = CURRENT.get();
     if (ticker.listeners.isEmpty()) {

@@ -150,8 +150,7 @@ public final class RpcClient implements AutoCloseable {
   public CompletableFuture<Empty> sharePing(
       NodeAddress address, RpcMethod<Empty, Empty> method, Duration maxAge, Duration timeout) {
     long nowNanos = System.nanoTime();
-    return sharedPings
-        .compute(
+    return sharedPings.compute(
             new PingTarget(address, method),
             (_, last) ->
                 last != null

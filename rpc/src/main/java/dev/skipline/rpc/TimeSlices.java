@@ -12,9 +12,9 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a thread that wakes preempt those that compute. From Linux 6.12, a thread with a shorter time
- * slice does so, and its share of the CPU stays the same; see journal/fan-out.md. Older kernels
- * ignore the request, and other systems get none.
+ * Lets a thread that wakes preempt those that compute. From Linux 6.12, a thread with a shorter
+ * time slice does so, and its share of the CPU stays the same; see journal/fan-out.md. Older
+ * kernels ignore the request, and other systems get none.
  */
 final class TimeSlices {
   private static final long SHORT_SLICE_NANOS = 100_000;

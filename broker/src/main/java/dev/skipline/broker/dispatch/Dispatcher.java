@@ -31,12 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +81,14 @@ public final class Dispatcher<T> implements AutoCloseable {
       return 64 << 20;
     }
 
+    /**
+     * Whether a reply with {@code body} is useless before the others arrive, and causes no further
+     * request. It runs on an event loop.
+     */
+    default boolean canDeferReply(ReadProtocol.Body body) {
+      return false;
+    }
+
     /** Returns null if running requests cannot be divided. */
     default @Nullable DivisibleTasks<T> findDivision() {
       return null;
@@ -106,7 +111,7 @@ public final class Dispatcher<T> implements AutoCloseable {
   private final Deque<Attempt<T>> unsent = new ArrayDeque<>();
   private final Deque<Attempt<T>> unfetched = new ArrayDeque<>();
   private final Set<Attempt<T>> fetching = new LinkedHashSet<>();
-  private final BlockingQueue<Attempt<T>> replied = new LinkedBlockingQueue<>();
+  private final ReplyQueue<Attempt<T>> replied = new ReplyQueue<>();
   private final Multiset<Integer> avoidedNodeIds = HashMultiset.create();
   private int maxRequestCount;
   private long remainingTaskCount;
@@ -161,27 +166,18 @@ public final class Dispatcher<T> implements AutoCloseable {
       }
       startFetches();
       checkState(!running.isEmpty(), "%s tasks have no request", remainingTaskCount);
-      Attempt<T> attempt = pollReply();
+      Attempt<T> attempt = replied.pollEvent(RoutingPolicy.HEDGE_CHECK_NANOS);
       Accepted<T> accepted =
           attempt != null && running.contains(attempt) ? handleEvent(attempt) : null;
       if (accepted != null) {
         return accepted;
       }
       if (stealer != null) {
-        stealer.offerSteals(running, usage.cpuNanos(), replied::add);
+        stealer.offerSteals(running, usage.cpuNanos(), replied::addEvent);
       }
       hedger.hedgeAttempts(running, tasks -> resendTasks(tasks, Counter.HEDGES));
     }
     return null;
-  }
-
-  private @Nullable Attempt<T> pollReply() {
-    try {
-      return replied.poll(RoutingPolicy.HEDGE_CHECK_NANOS, TimeUnit.NANOSECONDS);
-    } catch (InterruptedException failure) {
-      Thread.currentThread().interrupt();
-      throw new SqlException(SqlState.QUERY_CANCELED, "query was interrupted", failure);
-    }
   }
 
   /** Groups tasks by chosen replica. Throws if a task has neither a replica nor a request left. */
@@ -279,11 +275,12 @@ public final class Dispatcher<T> implements AutoCloseable {
     node.beginRequest();
     attempt.reply = reply;
     attempt.meter = call.meter();
+    replied.expectReply();
     var _ =
         call.recordedReply()
-            .whenComplete((_, _) -> {
+            .whenComplete((result, _) -> {
               attempt.replyNanos = System.nanoTime();
-              signalReply(attempt);
+              signalReply(attempt, result == null || !protocol.canDeferReply(result.body()));
             });
     var _ =
         reply.whenComplete((result, _) -> {
@@ -311,9 +308,9 @@ public final class Dispatcher<T> implements AutoCloseable {
     return division.createRequest(attempt.getValues(), attempt.scanId);
   }
 
-  private void signalReply(Attempt<T> attempt) {
+  private void signalReply(Attempt<T> attempt, boolean isUrgent) {
     attempt.hasNewReply = true;
-    replied.add(attempt);
+    replied.addReply(attempt, isUrgent);
   }
 
   private void startFetches() {
@@ -364,7 +361,8 @@ public final class Dispatcher<T> implements AutoCloseable {
                 held.resultId(),
                 REQUEST_TIMEOUT);
     attempt.reply = reply;
-    var _ = reply.whenComplete((_, _) -> signalReply(attempt));
+    replied.expectReply();
+    var _ = reply.whenComplete((_, _) -> signalReply(attempt, true));
     var _ = reply.whenComplete((_, _) -> context.getMemory().releaseBytes(byteCount));
   }
 

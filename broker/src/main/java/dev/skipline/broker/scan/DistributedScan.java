@@ -290,6 +290,11 @@ public final class DistributedScan
   }
 
   @Override
+  public boolean canDeferReply(ReadProtocol.Body body) {
+    return !isRowStream() && body instanceof ReadProtocol.Scanned;
+  }
+
+  @Override
   public int[] getChunks(ScanTask task) {
     return task.chunks();
   }

@@ -76,7 +76,9 @@ class ReplicaChooserTest {
     for (int query = 0; query < queryCount; query++) {
       for (int id = 0; id < NODE_COUNT; id++) {
         utilizations[id] *= 0.99;
-        getNode(id).recordLoad(new NodeLoad(utilizations[id], 4, 1 << 30, 0, 0, simulatedDiskUtilization, 1));
+        getNode(id)
+            .recordLoad(
+                new NodeLoad(utilizations[id], 4, 1 << 30, 0, 0, simulatedDiskUtilization, 1));
         getNode(id).recordLatency(0, 0, simulatedNanos);
       }
       router.updateExcessPenalties(simulatedNanos);
@@ -91,7 +93,8 @@ class ReplicaChooserTest {
       }
       Multiset<Integer> nodeIds = HashMultiset.create();
       tasks.forEach(file ->
-          nodeIds.add(requireNonNull(chooser.chooseReplica(file, taskRowCount, _ -> false)).getId()));
+          nodeIds.add(
+              requireNonNull(chooser.chooseReplica(file, taskRowCount, _ -> false)).getId()));
       requestCount += nodeIds.elementSet().size();
       for (int id : nodeIds.elementSet()) {
         // A request costs as much as three tasks.

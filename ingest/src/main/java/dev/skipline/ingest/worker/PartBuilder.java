@@ -236,7 +236,8 @@ final class PartBuilder {
     long dayBytes =
         table.getParts(projectionId).getPartsByDay().values().stream()
             .mapToLong(dayParts -> dayParts.stream().mapToLong(Part::getSegmentBytes).sum())
-            .reduce(group.taskWeight() * group.selections().size() / group.days().size(), Math::max);
+            .reduce(
+                group.taskWeight() * group.selections().size() / group.days().size(), Math::max);
     long dayCount = Math.min(COLOCATED_ROLLUP_BYTES / (1 + dayBytes), MAX_COLOCATED_DAY_COUNT);
     return dayCount == 0
         ? null

@@ -62,8 +62,8 @@ final class StallDetector {
   }
 
   /**
-   * Runs a round if one is due. Returns the stalled among the listed nodes, unless fewer than {@code
-   * requiredCount} others answer, in which case waiting is the write's only chance.
+   * Runs a round if one is due. Returns the stalled among the listed nodes, unless fewer than
+   * {@code requiredCount} others answer, in which case waiting is the write's only chance.
    */
   synchronized List<StorageNodeInfo> findStalledNodes(
       Supplier<List<StorageNodeInfo>> listNodes, int requiredCount) {

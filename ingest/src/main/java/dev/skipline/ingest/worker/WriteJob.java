@@ -259,7 +259,8 @@ public final class WriteJob implements AutoCloseable {
   private void checkDependencies(Collection<NodeAddress> dependencies) {
     // A node that was excluded for another reason may still hold runs.
     Supplier<List<StorageNodeInfo>> listCandidates =
-        () -> nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
+        () ->
+            nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
     for (StorageNodeInfo node :
         stallDetector.findStalledNodes(listCandidates, write.placement().replicaCount())) {
       recordFailure(
