@@ -138,9 +138,9 @@ class RpcTest {
       var _ = client.call(proxy.getAddress(), ECHO, new byte[0], TIMEOUT);
       Thread.sleep(1000);
       Stopwatch stopwatch = Stopwatch.createStarted();
-      int firstWriteCount = proxy.getWriteCount();
+      long firstWriteCount = proxy.getWriteCount();
       Thread.sleep(1000);
-      long pingCount = (proxy.getWriteCount() - firstWriteCount) / 2;
+      long pingCount = (proxy.getWriteCount() - firstWriteCount) / 2L;
       assertThat(pingCount).isLessThanOrEqualTo(1 + stopwatch.elapsed().toMillis() / 250);
     }
   }
