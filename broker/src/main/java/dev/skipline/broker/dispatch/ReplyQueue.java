@@ -52,6 +52,7 @@ final class ReplyQueue<E> {
   }
 
   /** Returns the oldest event. If there is none, it waits up to {@code timeoutNanos} first. */
+  @SuppressWarnings("WaitNotInLoop") // A spurious wake-up only returns early.
   @Nullable E pollEvent(long timeoutNanos) {
     try {
       lock.lockInterruptibly();
