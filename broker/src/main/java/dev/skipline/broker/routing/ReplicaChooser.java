@@ -118,11 +118,14 @@ public final class ReplicaChooser {
       if (rowCount < LARGE_TASK_ROWS) {
         smallTasks.add(new SmallTask(file, rowCount));
         addWeight(smallTasks.getLast(), 1);
-      } else if (findHome(file) instanceof Candidate home) {
-        largeTaskHomes.add(home);
+      } else {
+        Candidate home = findHome(file);
+        if (home != null) {
+          home.isHome = true;
+          largeTaskHomes.add(home);
+        }
       }
     }
-    largeTaskHomes.forEach(home -> home.isHome = true);
     largeTaskHomes.forEach(this::addToCover);
     for (Candidate best = findBestCover(); best != null; best = findBestCover()) {
       addToCover(best);
@@ -134,7 +137,8 @@ public final class ReplicaChooser {
   private boolean isCoverCheaper(List<SmallTask> smallTasks) {
     double movedWeight = 0;
     for (SmallTask task : smallTasks) {
-      if (findHome(task.file) instanceof Candidate home) {
+      Candidate home = findHome(task.file);
+      if (home != null) {
         home.isHome = true;
         movedWeight += home.isPlanned ? 0 : 1 + task.rowCount / LARGE_TASK_ROWS;
       }
@@ -198,13 +202,12 @@ public final class ReplicaChooser {
    * left.
    */
   public @Nullable RoutedNode chooseReplica(StoredFile file, long rowCount, IntPredicate excluded) {
+    Candidate home = findHome(file);
     boolean followsCover =
-        usesCover
-            && rowCount < LARGE_TASK_ROWS
-            && !(findHome(file) instanceof Candidate home && home.isPlanned);
+        usesCover && rowCount < LARGE_TASK_ROWS && (home == null || !home.isPlanned);
     double size = followsCover ? 0 : Math.min(1, rowCount / LARGE_TASK_ROWS);
     double awayFactor = AWAY_FROM_HOME_FACTOR * (1 - size) + LARGE_AWAY_FROM_HOME_FACTOR * size;
-    awayFactor *= followsCover ? 1 : computeColdFactor(file);
+    awayFactor *= followsCover ? 1 : computeColdFactor(file, home);
     double newNodeFactor = NEW_NODE_FACTOR * (1 - size) + LARGE_NEW_NODE_FACTOR * size;
     Candidate best = null;
     double bestCost = Double.POSITIVE_INFINITY;
@@ -235,7 +238,7 @@ public final class ReplicaChooser {
     return best.node;
   }
 
-  private double computeColdFactor(StoredFile file) {
+  private double computeColdFactor(StoredFile file, @Nullable Candidate home) {
     double utilization = 0;
     for (Integer nodeId : file.replicas()) {
       Candidate candidate = findCandidate(nodeId);
@@ -245,7 +248,6 @@ public final class ReplicaChooser {
       return 1;
     }
     // The files that make their home a hot spot are worth a second cached copy.
-    Candidate home = findHome(file);
     if (home != null && home.node.isShortOfCpu(utilization)) {
       return 1;
     }
