@@ -2,6 +2,7 @@ package dev.skipline.broker.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,7 @@ class ReplyQueueTest {
         new FutureTask<>(() -> queue.pollEvent(TimeUnit.HOURS.toNanos(1)));
     Thread thread = Thread.startVirtualThread(poll);
     while (thread.getState() != Thread.State.TIMED_WAITING) {
-      Thread.yield();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
     }
     return poll;
   }
