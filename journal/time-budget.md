@@ -136,3 +136,7 @@ A typical query took 71 ms, of which 32 were on the network. The slowest 1% took
 - **Short statements waited about 4 s for exchange threads** that long ones held.
 - **A join took the [wrong side](join-tables.md#a-fact-table-read-as-the-small-input)** as its small input, which it had not in the earlier run.
 - **After the cold start,** nodes refused most queries for a minute, because 384 scans were active.
+
+## The half slice after the second round
+
+The question: with the join fixed, builds in the order of demand, reserved exchange slots and refusals by backlog, does 600 queries/s hold, and what is the next largest cost?
