@@ -26,6 +26,8 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.engine.aggregate.GroupFilter;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.AccessPlanner;
@@ -41,6 +43,7 @@ import dev.skipline.planner.database.TableQuery;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -270,25 +273,24 @@ public final class TableReader {
   private Optional<List<Batch>> readTopGroups(
       GroupQuery groupQuery, RollupPlan rollups, List<PartRead> reads) {
     TopGroupsQuery top = TopGroupsQuery.matchQuery(groupQuery);
+    if (top != null && top.hasMinimumCount()) {
+      return readTopGroups(top.removeHaving().query(), rollups, reads)
+          .map(new GroupFilter(groupQuery.selection().conjuncts())::selectGroups);
+    }
+    Function<Expression, List<Batch>> restrictedReader =
+        restriction -> readRestrictedGroups(restriction, groupQuery.selection());
     if (top != null) {
       if (groupQuery.groups().aggregates().stream().allMatch(AggregateStates::isCompact)
           && isSmallSeries(reads)) {
         return Optional.empty();
       }
       return new TopGroupsReader(
-              scanner,
-              cache,
-              history,
-              rollups,
-              reads,
-              top,
-              this::readOtherGroups,
-              this::readRestrictedGroups)
+              scanner, cache, history, rollups, reads, top, this::readOtherGroups, restrictedReader)
           .readGroups();
     }
     return rollups.steps().isEmpty()
         ? new ExtremeRowGroupsReader(
-                scanner, history, reads, query.predicate(), groupQuery, this::readRestrictedGroups)
+                scanner, history, reads, query.predicate(), groupQuery, restrictedReader)
             .readGroups()
         : Optional.empty();
   }
@@ -299,10 +301,10 @@ public final class TableReader {
         context.isPruningEnabled());
   }
 
-  private List<Batch> readRestrictedGroups(Expression restriction) {
+  private List<Batch> readRestrictedGroups(Expression restriction, GroupSelection selection) {
     Expression predicate = Expressions.combineConjuncts(List.of(query.predicate(), restriction));
     return collectGroups(
-        new TableQuery(query.table(), predicate, query.output(), query.groupSelection()), false);
+        new TableQuery(query.table(), predicate, query.output(), selection), false);
   }
 
   /** Returns the final batches of an auxiliary query, whatever their size. */
