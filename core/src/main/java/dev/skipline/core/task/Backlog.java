@@ -30,10 +30,11 @@ public final class Backlog {
   /**
    * One statement's demand for a resource of this node.
    *
-   * @param sizeNanos the size by which the scheduler orders it
+   * @param rankNanos the size from which a new statement would be served after it
    * @param waitNanos the time for which it has waited for the resource
    */
-  record Demand(WorkloadGroup group, long sizeNanos, long remainingNanos, long waitNanos) {}
+  record Demand(
+      WorkloadGroup group, long sizeNanos, long rankNanos, long remainingNanos, long waitNanos) {}
 
   private record GroupDemand(WorkloadGroup group, List<Demand> demands, double nanosPerWeight) {
     static GroupDemand of(List<Demand> demands) {
@@ -60,6 +61,7 @@ public final class Backlog {
                 new Demand(
                     account.getGroup(),
                     account.getSizeNanos(),
+                    scheduler.computeAgedSize(account),
                     Math.max(
                         account.estimateRemainingNanos(),
                         scheduler.isLongRequest(account) ? limitNanos / maxLongCount : 0),
@@ -74,9 +76,11 @@ public final class Backlog {
         accounts.stream()
             .map(account -> {
               TaskUsage usage = account.getUsage();
+              long sizeNanos = usage.diskNanos() + usage.remainingDiskNanos();
               return new Demand(
                   account.getGroup(),
-                  usage.diskNanos() + usage.remainingDiskNanos(),
+                  sizeNanos,
+                  sizeNanos,
                   usage.remainingDiskNanos(),
                   usage.diskWaitNanos());
             })
@@ -102,8 +106,8 @@ public final class Backlog {
     Map<String, Long> cutoffs = new HashMap<>();
     for (GroupDemand group : groups.reversed()) {
       Demand late = cutoffs.size() < MAX_GROUP_CUTOFF_COUNT ? findFirstLate(group, common) : null;
-      if (late != null && !common.exceedsCutoff(late.group, late.sizeNanos)) {
-        cutoffs.put(late.group.name(), late.sizeNanos);
+      if (late != null && !common.exceedsCutoff(late.group, late.rankNanos)) {
+        cutoffs.put(late.group.name(), late.rankNanos);
       }
     }
     return new Overload(limitNanos, common.nanosPerWeight(), Map.copyOf(cutoffs));
@@ -127,11 +131,11 @@ public final class Backlog {
     return freeNanos / weight;
   }
 
-  /** Returns the smallest statement of {@code group} that the smaller ones make late. */
+  /** Returns the first statement of {@code group} that the preceding ones make late. */
   private static @Nullable Demand findFirstLate(GroupDemand group, Overload overload) {
     double precedingNanos = 0;
     for (Demand demand :
-        group.demands.stream().sorted(Comparator.comparingLong(Demand::sizeNanos)).toList()) {
+        group.demands.stream().sorted(Comparator.comparingLong(Demand::rankNanos)).toList()) {
       if (overload.isLate(group.group, demand.sizeNanos, precedingNanos)) {
         return demand;
       }

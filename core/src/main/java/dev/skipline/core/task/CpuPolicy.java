@@ -29,6 +29,9 @@ final class CpuPolicy {
 
   static final long AGING_HALF_LIFE_NANOS = 3_000_000_000L;
 
+  /** Bounds the age that counts, or a statement of minutes would block far smaller ones. */
+  static final long MAX_AGE_NANOS = 3 * AGING_HALF_LIFE_NANOS;
+
   /** A long statement that has waited this long is not interactive, and moves to an aging level. */
   static final long MAX_INTERACTIVE_WAIT_NANOS = 1_500_000_000;
 

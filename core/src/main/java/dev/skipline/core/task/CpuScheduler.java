@@ -159,6 +159,10 @@ public final class CpuScheduler {
     return backlogServiceShare;
   }
 
+  long computeAgedSize(ResourceAccount account) {
+    return queue.computeAgedSize(account.getSizeNanos(), account.getElapsedNanos());
+  }
+
   /** Returns the number of waiting requests that have had little CPU time. */
   public synchronized int countNewRequests() {
     return queue.countEntries(CpuPolicy.LONG_LEVEL);

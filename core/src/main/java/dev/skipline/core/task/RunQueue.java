@@ -85,9 +85,26 @@ final class RunQueue<T> {
 
   private long computeRank(ResourceAccount account, int level) {
     long remainingNanos = estimateRemainingNanos(account);
-    return level < CpuPolicy.FIRST_AGING_LEVEL
-        ? remainingNanos
-        : CpuScheduler.computeAgingRank(account.getCreatedNanos(), remainingNanos);
+    if (level < CpuPolicy.FIRST_AGING_LEVEL) {
+      return remainingNanos;
+    }
+    long startNanos =
+        Math.max(account.getCreatedNanos(), System.nanoTime() - CpuPolicy.MAX_AGE_NANOS);
+    return CpuScheduler.computeAgingRank(startNanos, remainingNanos);
+  }
+
+  /**
+   * Returns the size from which a new statement would be served after one of {@code sizeNanos} and
+   * {@code ageNanos}. Thread-safe.
+   */
+  long computeAgedSize(long sizeNanos, long ageNanos) {
+    int level = Math.min(LEVEL_WEIGHTS.size() - 1, computeSizeClass(sizeNanos));
+    if (level < CpuPolicy.FIRST_AGING_LEVEL) {
+      return sizeNanos;
+    }
+    double halvingCount =
+        (double) Math.min(ageNanos, CpuPolicy.MAX_AGE_NANOS) / CpuPolicy.AGING_HALF_LIFE_NANOS;
+    return Math.max(getUpperBoundNanos(level - 1), (long) (sizeNanos / Math.pow(2, halvingCount)));
   }
 
   /** Moves the entries that have waited too long for a level without aging. */

@@ -19,7 +19,8 @@ class BacklogTest {
   private final List<Demand> demands = new ArrayList<>();
 
   private void addStatements(WorkloadGroup group, int count, long sizeNanos, long waitNanos) {
-    demands.addAll(Collections.nCopies(count, new Demand(group, sizeNanos, sizeNanos, waitNanos)));
+    demands.addAll(
+        Collections.nCopies(count, new Demand(group, sizeNanos, sizeNanos, sizeNanos, waitNanos)));
   }
 
   private Overload findOverload() {
@@ -56,6 +57,18 @@ class BacklogTest {
     assertThat(overload.exceedsCutoff(ALICE, SECOND / 2 - 1)).isFalse();
     assertThat(overload.exceedsCutoff(ALICE, SECOND / 2)).isTrue();
     assertThat(overload.exceedsCutoff(BOB, 1000 * SECOND)).isFalse();
+  }
+
+  @Test
+  void arrivalIsLateBehindLargerStatementsThatHaveAged() {
+    var queue = new RunQueue<String>(4);
+    long rankNanos = queue.computeAgedSize(SECOND, 3 * SECOND);
+    demands.addAll(Collections.nCopies(40, new Demand(ALICE, SECOND, rankNanos, SECOND, SECOND)));
+    assertThat(findOverload().exceedsCutoff(ALICE, SECOND * 6 / 10)).isTrue();
+    assertThat(findOverload().exceedsCutoff(ALICE, SECOND * 4 / 10)).isFalse();
+    assertThat(queue.computeAgedSize(80 * SECOND, 1000 * SECOND)).isEqualTo(10 * SECOND);
+    assertThat(queue.computeAgedSize(SECOND / 10, 1000 * SECOND)).isEqualTo(SECOND * 8 / 100);
+    assertThat(queue.computeAgedSize(SECOND / 20, 1000 * SECOND)).isEqualTo(SECOND / 20);
   }
 
   @Test
