@@ -140,3 +140,16 @@ A typical query took 71 ms, of which 32 were on the network. The slowest 1% took
 ## The half slice after the second round
 
 The question: with the join fixed, builds in the order of demand, reserved exchange slots and refusals by backlog, does 600 queries/s hold, and what is the next largest cost?
+
+Commit 4cc5233 ran the same sequence on the same data and query seeds, on other virtual machines. No answer was verified.
+
+| Traffic | Failed | Short p99, ms | Storage CPU ms per answer: processes; queries alone | Broker CPU ms |
+|---|---|---|---|---|
+| 300/s | 40% in the first 30 s, none in the last 60 | Failures | 325; 134 | 27 |
+| 600/s | 0.24%, all long | 547 | 141; 108 | 11 |
+| 600/s again | 0.06%, all long | 496 | 139; 109 | 11 |
+
+In the third run, the storage machines scanned for 36% of the time, ran exchange tasks for 17% and RPCs and tunnels for 8%, built and loaded for 6%, waited for the host for 9% and were idle for 15%.
+A typical query took 40 ms: 13 for the catalog, 13 on the network and 5 running on a node. The slowest 1% took 7.8 s, of which 5.4 were in a node's queue. Three machines that lost 32 to 53%
+of their CPU to the host were last in a third of the slowest tenth. The queries' own CPU time rose because the costliest ones now finished: long aggregates of per-subscriber aggregates took 21%, and
+long drill-down queries 32%. Half of the nodes had a G1 pause target of 30 ms: 6 pauses exceeded 100 ms instead of 12, but all pauses together took 40% longer.
