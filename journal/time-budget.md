@@ -153,3 +153,8 @@ In the third run, the storage machines scanned for 36% of the time, ran exchange
 A typical query took 40 ms: 13 for the catalog, 13 on the network and 5 running on a node. The slowest 1% took 7.8 s, of which 5.4 were in a node's queue. Three machines that lost 32 to 53%
 of their CPU to the host were last in a third of the slowest tenth. The queries' own CPU time rose because the costliest ones now finished: long aggregates of per-subscriber aggregates took 21%, and
 long drill-down queries 32%. Half of the nodes had a G1 pause target of 30 ms: 6 pauses exceeded 100 ms instead of 12, but all pauses together took 40% longer.
+
+## The wide slice
+
+The question: with 250 columns and three times as much data as the page cache holds, on disks of 2,000 reads/s and 125 MiB/s, what rate do the reference mix and the blend hold, and
+do they wait for disks or for cores? One machine cannot give 30 nodes a disk and a page cache each.
