@@ -160,7 +160,8 @@ public final class CpuScheduler {
   }
 
   long computeAgedSize(ResourceAccount account) {
-    return queue.computeAgedSize(account.getSizeNanos(), account.getElapsedNanos());
+    return queue.computeAgedSize(
+        account.getSizeNanos(), System.nanoTime() - account.getAgeStartNanos());
   }
 
   /** Returns the number of waiting requests that have had little CPU time. */

@@ -10,6 +10,7 @@ public final class ResourceAccount {
   private final long priorNanos;
   private final long expectedNanos;
   private final int sizeDivisor;
+  private final long priorAgeNanos;
   private final long sequence = NEXT_SEQUENCE.getAndIncrement();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong diskNanos = new AtomicLong();
@@ -35,6 +36,7 @@ public final class ResourceAccount {
   public ResourceAccount(TaskContext context) {
     group = context.workloadGroup();
     priorNanos = context.usedNanos();
+    priorAgeNanos = context.ageNanos();
     expectedNanos = context.expectedNanos();
     sizeDivisor = context.isNarrow() ? TaskContext.NARROW_SIZE_DIVISOR : 1;
   }
@@ -135,8 +137,12 @@ public final class ResourceAccount {
         progress.estimateRemainingDiskNanos(getDiskNanos()));
   }
 
-  long getCreatedNanos() {
-    return createdNanos;
+  /**
+   * Returns the time from which its statement's age counts, so that a later stage does not queue
+   * anew. It is never earlier than the bound of the age.
+   */
+  public long getAgeStartNanos() {
+    return Math.max(createdNanos - priorAgeNanos, System.nanoTime() - CpuPolicy.MAX_AGE_NANOS);
   }
 
   public long getElapsedNanos() {

@@ -85,12 +85,9 @@ final class RunQueue<T> {
 
   private long computeRank(ResourceAccount account, int level) {
     long remainingNanos = estimateRemainingNanos(account);
-    if (level < CpuPolicy.FIRST_AGING_LEVEL) {
-      return remainingNanos;
-    }
-    long startNanos =
-        Math.max(account.getCreatedNanos(), System.nanoTime() - CpuPolicy.MAX_AGE_NANOS);
-    return CpuScheduler.computeAgingRank(startNanos, remainingNanos);
+    return level < CpuPolicy.FIRST_AGING_LEVEL
+        ? remainingNanos
+        : CpuScheduler.computeAgingRank(account.getAgeStartNanos(), remainingNanos);
   }
 
   /**

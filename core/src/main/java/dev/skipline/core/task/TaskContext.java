@@ -12,6 +12,7 @@ import dev.skipline.core.codec.Tag;
  * @param expectedNanos the least CPU time per node that it is expected to have had at the end of
  *     its current scan; 0 if unknown
  * @param isNarrow whether the statement has scanned only a day or two, and should thus be quick
+ * @param ageNanos the time since the statement started
  */
 public record TaskContext(
     long queryId,
@@ -20,7 +21,8 @@ public record TaskContext(
     long semanticsVersion,
     @Tag(Tag.FIRST_HINT) long usedNanos,
     long expectedNanos,
-    boolean isNarrow) {
+    boolean isNarrow,
+    long ageNanos) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
   /** A narrow statement is scheduled and refused as if it were smaller by this factor. */
@@ -29,7 +31,7 @@ public record TaskContext(
   /** Creates the context of work of unknown size. */
   public TaskContext(
       long queryId, WorkloadGroup workloadGroup, long remainingMillis, long semanticsVersion) {
-    this(queryId, workloadGroup, remainingMillis, semanticsVersion, 0, 0, false);
+    this(queryId, workloadGroup, remainingMillis, semanticsVersion, 0, 0, false, 0);
   }
 
   /** Returns whether the deadline has passed {@code elapsedMillis} after the record arrived. */

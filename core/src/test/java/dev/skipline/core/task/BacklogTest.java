@@ -95,7 +95,7 @@ class BacklogTest {
   private static List<ResourceAccount> createWaiters(long expectedNanos) {
     var account =
         new ResourceAccount(
-            new TaskContext(0, ALICE, TaskContext.NO_DEADLINE, 0, 0, expectedNanos, false));
+            new TaskContext(0, ALICE, TaskContext.NO_DEADLINE, 0, 0, expectedNanos, false, 0));
     account.getCpuWait().beginWait();
     while (account.getCpuWait().getNanos() < Backlog.MIN_WAIT_NANOS) {
       LockSupport.parkNanos(SECOND / 10);

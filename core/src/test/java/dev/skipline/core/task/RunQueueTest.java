@@ -17,6 +17,9 @@ class RunQueueTest {
 
   private final RunQueue<String> queue = new RunQueue<>(CORE_COUNT);
 
+  /** The age of the statements that are added next. */
+  private long ageNanos;
+
   private void addStatement(String name, long usedMillis, long expectedMillis) {
     addStatement(name, usedMillis, expectedMillis, false);
   }
@@ -30,7 +33,8 @@ class RunQueueTest {
             0,
             usedMillis * MILLISECOND,
             expectedMillis * MILLISECOND,
-            isNarrow);
+            isNarrow,
+            ageNanos);
     queue.add(new ResourceAccount(context), name);
   }
 
@@ -118,6 +122,16 @@ class RunQueueTest {
     addStatement("new", 0, 100);
     assertThat(Stream.generate(() -> runSlice(0).work()).limit(4))
         .containsExactly("interactive", "old and medium", "old and large", "new");
+  }
+
+  @Test
+  void laterStageKeepsTheAgeOfItsStatementUpToABound() {
+    addStatement("new", 0, 400);
+    ageNanos = Duration.ofMinutes(10).toNanos();
+    addStatement("old", 0, 1600);
+    addStatement("old and huge", 0, 60_000);
+    assertThat(Stream.generate(() -> runSlice(0).work()).limit(3))
+        .containsExactly("old", "new", "old and huge");
   }
 
   @Test

@@ -143,7 +143,8 @@ public final class QueryContext {
         SemanticsVersion.CURRENT,
         getUsedNanos(),
         expectedNanos.stream().reduce(0L, Math::max),
-        isNarrow());
+        isNarrow(),
+        System.nanoTime() - startNanos);
   }
 
   /** Returns {@link TaskContext#isNarrow}. */

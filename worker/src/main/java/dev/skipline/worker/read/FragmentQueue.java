@@ -95,9 +95,13 @@ final class FragmentQueue {
     private long backoffEndNanos;
 
     private Ticket(
-        Statement statement, long sequence, BooleanSupplier isInteractive, long nowNanos) {
+        Statement statement,
+        long sequence,
+        long ageStartNanos,
+        BooleanSupplier isInteractive,
+        long nowNanos) {
       this.isInteractive = isInteractive;
-      rankNanos = CpuScheduler.computeAgingRank(nowNanos, statement.serviceNanos);
+      rankNanos = CpuScheduler.computeAgingRank(ageStartNanos, statement.serviceNanos);
       this.statement = statement;
       this.sequence = sequence;
       backoffEndNanos = nowNanos;
@@ -136,12 +140,13 @@ final class FragmentQueue {
       long queryId,
       WorkloadGroup group,
       long sizeNanos,
+      long ageStartNanos,
       BooleanSupplier isInteractive,
       long nowNanos) {
     Statement statement = statements.computeIfAbsent(queryId, _ -> new Statement(queryId, group));
     statement.ticketCount++;
     statement.serviceNanos = Math.max(statement.serviceNanos, sizeNanos);
-    Ticket ticket = new Ticket(statement, nextSequence++, isInteractive, nowNanos);
+    Ticket ticket = new Ticket(statement, nextSequence++, ageStartNanos, isInteractive, nowNanos);
     waiters.add(ticket);
     regularCandidates.add(statement.group, ticket);
     assignSlots(nowNanos);

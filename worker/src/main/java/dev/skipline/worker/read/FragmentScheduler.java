@@ -40,6 +40,7 @@ final class FragmentScheduler {
               task.getQueryId(),
               task.getAccount().getGroup(),
               task.getAccount().getSizeNanos(),
+              task.getAccount().getAgeStartNanos(),
               () -> CpuScheduler.getShared().isInteractive(task.getAccount()),
               System.nanoTime());
     }

@@ -26,7 +26,8 @@ class FragmentQueueTest {
 
   private List<Ticket> addStatement(WorkloadGroup group, int taskCount) {
     long queryId = nextQueryId++;
-    return Stream.generate(() -> queue.addTicket(queryId, group, 0, () -> false, nowNanos))
+    return Stream.generate(
+            () -> queue.addTicket(queryId, group, 0, nowNanos, () -> false, nowNanos))
         .limit(taskCount)
         .toList();
   }
@@ -110,7 +111,7 @@ class FragmentQueueTest {
   }
 
   private Ticket addSizedTask(long sizeNanos, BooleanSupplier isInteractive) {
-    return queue.addTicket(nextQueryId++, ALICE, sizeNanos, isInteractive, nowNanos);
+    return queue.addTicket(nextQueryId++, ALICE, sizeNanos, nowNanos, isInteractive, nowNanos);
   }
 
   @Test
