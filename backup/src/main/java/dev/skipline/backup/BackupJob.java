@@ -81,7 +81,8 @@ public final class BackupJob {
             snapshot.tables().size(),
             PartSets.countBaseRows(parts),
             files.size(),
-            files.values().stream().mapToLong(StoredFile::byteCount).sum());
+            files.values().stream().mapToLong(StoredFile::byteCount).sum(),
+ state.erasures().getCleanLoadVersion(state.loadVersion()));
   }
 
   /** Backs up a version that includes every commit acknowledged before this call. */

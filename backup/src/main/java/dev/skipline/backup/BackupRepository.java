@@ -74,7 +74,12 @@ public final class BackupRepository {
    *
    * @param summary null if it is damaged
    */
-  public record Listing(String name, State state, @Nullable BackupSummary summary) {}
+  public record Listing(String name, State state, @Nullable BackupSummary summary) {
+    /** Whether this backup or another of {@code backups} shows that it may hold erased rows. */
+    public boolean holdsErasedRows(List<Listing> backups) {
+      return summary != null && backups.stream().anyMatch(other -> other.summary != null && summary.loadVersion() < other.summary.cleanLoadVersion());
+    }
+  }
 
   private final ObjectStore store;
 

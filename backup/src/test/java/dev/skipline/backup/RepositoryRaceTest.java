@@ -178,7 +178,7 @@ class RepositoryRaceTest {
 
   @Test
   void refusesTheSecondOfTwoClustersThatFoundTheLocationEmpty() throws Exception {
-    var summary = new BackupSummary(getName(20), "other", "other", 0, 0, 0, 0, 0, 0);
+    var summary = new BackupSummary(getName(20), "other", "other", 0, 0, 0, 0, 0, 0, 0);
     try (PendingBackup backup = new PendingBackup(openRepository(), summary)) {
       assertThatThrownBy(() -> backup.beginBackup(LISTENER))
           .hasMessageContaining("of another cluster");
@@ -360,7 +360,7 @@ class RepositoryRaceTest {
   }
 
   private static BackupSummary createSummary(long backupId) {
-    return new BackupSummary(getName(backupId), CLUSTER_ID, CLUSTER_ID, 0, 0, 0, 0, 0, 0);
+    return new BackupSummary(getName(backupId), CLUSTER_ID, CLUSTER_ID, 0, 0, 0, 0, 0, 0, 0);
   }
 
   private static CatalogState createState(int nextId) {

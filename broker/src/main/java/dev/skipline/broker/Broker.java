@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.broker.session.SessionManager;
 import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.Router;
@@ -50,6 +51,7 @@ public final class Broker implements Database, AutoCloseable {
   private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
   private final PlanCosts planCosts = new PlanCosts();
   private final WorkloadReporter workload;
+  private final ErasureFollower erasures;
   private final SuspendedProjections suspensions = new SuspendedProjections();
 
   private Broker(NodeConfig config, SpillSpace spillSpace) throws IOException {
@@ -67,6 +69,7 @@ public final class Broker implements Database, AutoCloseable {
     storage = new RemotePartStorage(router, new GroupExchange(router), heapBytes / 6);
     resultCache = new ResultCache(heapBytes * 3 / 16);
     workload = new WorkloadReporter(catalog);
+    erasures = new ErasureFollower(catalog, config);
     loads =
         new LoadCoordinator(
             catalog, client, server, config.address(), config.dataDirectory().resolve("temporary"));
@@ -75,6 +78,11 @@ public final class Broker implements Database, AutoCloseable {
   /** Returns at once; statements fail until the catalog is reachable. */
   public static Broker start(NodeConfig config, SpillSpace spillSpace) throws IOException {
     return new Broker(config, spillSpace);
+  }
+
+  /** Begins to clear the caches and redact the statements of {@code sessions} for each erasure. */
+  public void followErasures(SessionManager sessions) {
+    erasures.start(sessions);
   }
 
   public BrokerPeers getPeers() {
@@ -135,6 +143,7 @@ public final class Broker implements Database, AutoCloseable {
   public void close() {
     server.close();
     workload.close();
+    erasures.close();
     catalog.close();
     client.close();
   }

@@ -201,6 +201,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         defineLoadFiles(),
         defineRemovals(),
         defineRetainedFiles(),
+        ErasureTable.defineTable(),
         defineGracePeriod(),
         defineParts(),
         defineSegments(),

@@ -425,13 +425,16 @@ public final class CatalogClient implements Catalog, AutoCloseable {
 
   private synchronized ReadRequest createReadRequest(@Nullable NodeReport report) {
     long position = state.position();
-    long oldestPosition =
-        leasedPositions.isEmpty() ? position : leasedPositions.elementSet().first();
     return new ReadRequest(
         position,
         state.getRequestId(position),
         new CatalogProtocol.ClientLease(
-            clientId, oldestPosition, List.copyOf(openWriteIds), report));
+            clientId, Math.min(position, getOldestPosition()), List.copyOf(openWriteIds), report));
+  }
+
+  /** Returns the position of the oldest state that is leased or cached. */
+  public synchronized long getOldestPosition() {
+    return leasedPositions.isEmpty() ? state.position() : leasedPositions.elementSet().first();
   }
 
   private synchronized void releasePosition(long position) {

@@ -348,4 +348,24 @@ public final class SqlParser {
     tokens.accept("prepare");
     return new SqlStatement.Deallocate(tokens.accept("all") ? null : tokens.readIdentifier());
   }
+
+  /**
+   * Returns {@code sql} without comments, and with {@code ?} for each string and number. Text that
+   * has no valid tokens becomes a single {@code ?}.
+   */
+  public static String redactLiterals(String sql) {
+    StringBuilder text = new StringBuilder();
+    int end = 0;
+    try {
+      for (Token token : Lexer.readTokens(sql)) {
+        boolean isLiteral = token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.NUMBER;
+        text.append(token.start() > end ? " " : "")
+            .append(isLiteral ? "?" : sql.substring(token.start(), token.end()));
+        end = token.end();
+      }
+    } catch (SqlException _) {
+      return "?";
+    }
+    return text.toString().strip();
+  }
 }

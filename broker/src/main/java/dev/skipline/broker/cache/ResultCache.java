@@ -1,5 +1,6 @@
 package dev.skipline.broker.cache;
 
+import dev.skipline.core.memory.ErasableCaches;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -127,6 +128,7 @@ public final class ResultCache {
             .executor(Runnable::run)
             .weigher(ResultCache::weighEntry)
             .buildAsync();
+    ErasableCaches.registerCache(entries, cache -> cache.synchronous().invalidateAll());
   }
 
   private static int weighEntry(Key key, Outcome outcome) {

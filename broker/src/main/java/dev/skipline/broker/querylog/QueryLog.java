@@ -1,5 +1,8 @@
 package dev.skipline.broker.querylog;
 
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.core.JacksonException;
+import dev.skipline.sql.SqlParser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -67,6 +70,9 @@ public final class QueryLog implements AutoCloseable {
 
   /** Guards {@link #backlogWriter}. Unlike the log's monitor, it is never held during I/O. */
   private final Object backlogLock = new Object();
+
+  /** Held while rotated files are changed. It is taken before the log's monitor. */
+  private final Object archiveLock = new Object();
 
   private @Nullable Thread backlogWriter;
 
@@ -239,9 +245,47 @@ public final class QueryLog implements AutoCloseable {
           rotateFile(now);
         }
       }
-      archive.compactFiles(now);
+      synchronized (archiveLock) {
+ archive.compactFiles(now);
+}
     } catch (IOException failure) {
       LOGGER.warn("cannot archive the query log {}: {}", path, failure.toString());
+    }
+  }
+
+  /** Removes the literals, comments and parameters from every line that was appended so far. */
+  public void redactLines() throws IOException {
+    try (var _ = writeGate.acquirePermit()) {
+      synchronized (archiveLock) {
+        synchronized (this) {
+          writePendingLines();
+          rotateFile(Instant.now());
+        }
+        archive.redactFiles(QueryLog::redactLine);
+      }
+    }
+  }
+
+  /** Returns null for a line that a crash left incomplete. */
+  private static @Nullable String redactLine(String line) {
+    try {
+      if (!(JsonMapper.shared().readTree(line) instanceof ObjectNode fields)) {
+        return null;
+      }
+      fields.put("query", SqlParser.redactLiterals(fields.path("query").asString("")));
+      fields.putArray("parameters");
+      return fields.toString();
+    } catch (JacksonException _) {
+      return null;
+    }
+  }
+
+  /** Deletes the stored running statements. {@link #storeRunning} must not run meanwhile. */
+  public void deleteRunning() throws IOException {
+    try (var _ = writeGate.acquirePermit()) {
+      createDirectory();
+      DurableFiles.deleteTemporaryFiles(archive.directory());
+      DurableFiles.deleteFile(runningPath);
     }
   }
 

@@ -1,5 +1,17 @@
 package dev.skipline.broker.querylog;
 
+import java.util.zip.ZipException;
+import java.util.zip.GZIPInputStream;
+import java.io.Writer;
+import java.io.OutputStreamWriter;
+import java.io.InputStreamReader;
+import java.io.InputStream;
+import java.io.EOFException;
+import java.io.BufferedReader;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import dev.skipline.storage.io.DurableFiles;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.MoreFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -18,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The rotated files of a query log. Each is named {@code queries-TIME.jsonl.gz} after the time of
- * its rotation, so names sort by age.
+ * its rotation, so names sort by age. After an erasure it is {@code queries-TIME.redacted.jsonl.gz}.
  *
  * @param maxBytes beyond this total size, the oldest files are deleted before {@code retention}
  *     ends
@@ -28,8 +40,9 @@ public record QueryLogArchive(Path directory, Duration retention, long maxBytes)
   private static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("'queries-'uuuu-MM-dd'T'HHmmss.SSSSSS'Z.jsonl'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
+  private static final String REDACTED_SUFFIX = ".redacted.jsonl.gz";
   private static final Pattern NAME_PATTERN =
-      Pattern.compile("queries-[-\\dT.]{24}Z\\.jsonl(\\.gz)?");
+      Pattern.compile("queries-[-\\dT.]{24}Z(\\.redacted)?\\.jsonl(\\.gz)?");
 
   void addFile(Path file, Instant now) throws IOException {
     Files.move(file, getPath(now));
@@ -55,6 +68,42 @@ public record QueryLogArchive(Path directory, Duration retention, long maxBytes)
             maxBytes);
         Files.delete(file);
       }
+    }
+  }
+
+  /**
+   * Replaces each file that is not yet redacted with one whose lines {@code redactLine} gives, or
+   * drops for null. The original is deleted last, so a crash only repeats the work.
+   */
+  void redactFiles(Function<String, @Nullable String> redactLine) throws IOException {
+    for (Path file : listFiles()) {
+      String name = file.toString();
+      Path compressed = Path.of(name + ".gz");
+      if (name.endsWith(REDACTED_SUFFIX) || !Files.exists(file)) {
+        continue;
+      }
+      Path temporary = directory.resolve("redacting");
+      try (Writer output = new OutputStreamWriter(new GZIPOutputStream(Files.newOutputStream(temporary), 64 << 10), UTF_8)) {
+        copyLines(file, redactLine, output);
+      }
+      DurableFiles.moveFile(temporary, Path.of(name.substring(0, name.lastIndexOf(".jsonl")) + REDACTED_SUFFIX));
+      // An interrupted compression leaves a partial copy.
+      DurableFiles.deleteFile(compressed);
+      DurableFiles.deleteFile(file);
+    }
+  }
+
+  private static void copyLines(Path file, Function<String, @Nullable String> redactLine, Writer output) throws IOException {
+    try (InputStream input = Files.newInputStream(file);
+        BufferedReader lines = new BufferedReader(new InputStreamReader(file.toString().endsWith(".gz") ? new GZIPInputStream(input) : input, UTF_8))) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        String redacted = redactLine.apply(line);
+        if (redacted != null) {
+          output.write(redacted + "\n");
+        }
+      }
+    } catch (EOFException | ZipException failure) {
+      LOGGER.warn("The redaction drops the damaged end of {}: {}", file, failure.toString());
     }
   }
 

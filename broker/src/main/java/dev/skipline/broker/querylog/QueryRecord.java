@@ -1,5 +1,6 @@
 package dev.skipline.broker.querylog;
 
+import dev.skipline.sql.SqlParser;
 import com.google.common.base.Ascii;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryStatistics;
@@ -42,6 +43,15 @@ public record QueryRecord(
 
   /** Returns a record of bounded size, without parameter values. */
   public QueryRecord abbreviate(int maxTextLength) {
+    return replaceText(Ascii.truncate(text, maxTextLength, "..."));
+  }
+
+  /** Returns a record without literals, comments and parameter values. */
+  public QueryRecord redactValues() {
+    return replaceText(SqlParser.redactLiterals(text));
+  }
+
+  private QueryRecord replaceText(String newText) {
     return new QueryRecord(
         startTime,
         elapsedNanos,
@@ -50,7 +60,7 @@ public record QueryRecord(
         clientHost,
         workloadGroup,
         applicationName,
-        Ascii.truncate(text, maxTextLength, "..."),
+        newText,
         List.of(),
         sqlState,
         loadVersion,

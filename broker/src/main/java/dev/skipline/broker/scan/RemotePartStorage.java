@@ -1,5 +1,6 @@
 package dev.skipline.broker.scan;
 
+import dev.skipline.core.memory.ErasableCaches;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -63,6 +64,7 @@ public final class RemotePartStorage implements PartStorage {
                       default -> ((ColumnSynopses) value).byteCount();
                     })
             .build();
+    ErasableCaches.registerCache(cache, Cache::invalidateAll);
   }
 
   public Router getRouter() {

@@ -1,5 +1,6 @@
 package dev.skipline.broker.session;
 
+import java.util.function.BooleanSupplier;
 import static dev.skipline.broker.pgcatalog.ComputedTable.createRow;
 
 import dev.skipline.broker.pgcatalog.ComputedTable;
@@ -41,8 +42,20 @@ final class QueryHistory {
     running.remove(statement);
   }
 
+  BooleanSupplier watchRunning() {
+    List<RunningStatement> statements = List.copyOf(running);
+    return () -> statements.stream().noneMatch(running::contains);
+  }
+
+  void redactRecords() {
+    for (int index = 0; index < CAPACITY; index++) {
+      finished.updateAndGet(index, record -> record == null ? null : record.redactValues());
+    }
+  }
+
   Stream<QueryRecord> streamRunning() {
     return running.stream()
+.filter(statement -> !statement.isFinished())
         .map(statement -> statement.createRecord(null, List.of()).abbreviate(MAX_TEXT_LENGTH));
   }
 

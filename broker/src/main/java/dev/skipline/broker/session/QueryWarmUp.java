@@ -1,5 +1,6 @@
 package dev.skipline.broker.session;
 
+import java.io.IOException;
 import dev.skipline.broker.querylog.QueryRecord;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.Settings;
@@ -86,6 +87,10 @@ public final class QueryWarmUp implements AutoCloseable {
         }
       }
     }
+  }
+
+  void deleteSamples() throws IOException {
+    samples.deleteSamples();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.skipline.broker.session;
 
+import dev.skipline.sql.SqlParser;
 import static dev.skipline.broker.pgcatalog.ComputedTable.createRow;
 
 import com.google.common.base.Ascii;
@@ -48,7 +49,13 @@ final class SessionActivity {
     clientAddress = address;
   }
 
-  void beginStatement(String text) {
+  synchronized void redactStatement() {
+    Status previous = status;
+    status = new Status(previous.state, previous.changeTime, previous.transactionTime, previous.queryTime,
+            SqlParser.redactLiterals(previous.text), previous.applicationName);
+  }
+
+  synchronized void beginStatement(String text) {
     Instant now = Instant.now();
     Status previous = status;
     status =
@@ -61,7 +68,7 @@ final class SessionActivity {
             previous.applicationName);
   }
 
-  void beginIdlePeriod(TransactionStatus transaction, Settings settings) {
+  synchronized void beginIdlePeriod(TransactionStatus transaction, Settings settings) {
     Status previous = status;
     status =
         new Status(

@@ -1,5 +1,7 @@
 package dev.skipline.broker.session;
 
+import java.util.function.BooleanSupplier;
+import java.io.IOException;
 import com.google.common.collect.Maps;
 import dev.skipline.broker.definition.WorkloadDefinitions;
 import dev.skipline.broker.pgcatalog.ComputedTable;
@@ -127,6 +129,22 @@ public final class SessionManager implements AutoCloseable {
         cluster.signalSession(
             new ClusterSessions.SignalRequest(
                 processId, ClusterSessions.Signal.CANCEL, null, secretKey));
+  }
+
+  /** Returns a test for whether the statements that run now have ended and are recorded. */
+  public BooleanSupplier watchRunningStatements() {
+    return history.watchRunning();
+  }
+
+  /** Removes the literals and parameters of finished statements from memory and from the disk. */
+  public void redactStatements() throws IOException {
+    warmUp.deleteSamples();
+    history.redactRecords();
+    streamSessions().forEach(session -> session.activity.redactStatement());
+    synchronized (this) {
+      log.deleteRunning();
+    }
+    log.redactLines();
   }
 
   private synchronized void syncLog() {

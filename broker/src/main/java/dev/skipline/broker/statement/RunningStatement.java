@@ -440,8 +440,14 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
         recordOutcome(sqlState);
       }
     } finally {
+      // An erasure waits for the removal before it redacts the record.
+      owner.removeStatement(this);
       lock.unlock();
     }
+  }
+
+  public boolean isFinished() {
+    return finished;
   }
 
   private void releaseResources() {
@@ -455,7 +461,6 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     }
     releaseSnapshot();
     context.getMemory().close();
-    owner.removeStatement(this);
   }
 
   private void recordOutcome(String sqlState) {

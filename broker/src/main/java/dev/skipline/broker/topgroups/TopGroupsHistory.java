@@ -1,5 +1,6 @@
 package dev.skipline.broker.topgroups;
 
+import dev.skipline.core.memory.ErasableCaches;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
@@ -23,6 +24,8 @@ public final class TopGroupsHistory {
   final Cache<List<Object>, Boolean> unsuitableExtremeShapes = createCache();
 
   private static <T> Cache<List<Object>, T> createCache() {
-    return Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();
+    Cache<List<Object>, T> cache = Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();
+ ErasableCaches.registerCache(cache, Cache::invalidateAll);
+ return cache;
   }
 }

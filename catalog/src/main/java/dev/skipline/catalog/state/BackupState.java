@@ -31,13 +31,14 @@ public final class BackupState {
 
   /**
    * Returns the {@linkplain StateEditor#copyContents contents} of {@code state} without removals
-   * and learned parts. Of the learned projections, the pinned and the banned ones remain.
+   * and learned parts. Of the learned projections, the pinned and the banned ones remain. So do the erasures whose rows its parts may store, which a restore begins again.
    */
   public static CatalogState extractContents(CatalogState state) {
     StateEditor editor = createEmptyEditor(state);
     editor.copyContents(state);
     editor.retained = RetainedPartSet.EMPTY.withGracePeriod(state.retained().gracePeriodMillis());
     editor.rowRevisions = TreePMap.empty();
+    editor.erasures = new ErasureLog(state.erasures().listPurging(), List.of());
     for (Table table : state.tables().values()) {
       editor.putTable(
           new Table(
@@ -101,6 +102,9 @@ public final class BackupState {
         new Table(
             newSchema, PartSets.replaceParts(Map.of(), List.of(), parts), learnedProjections));
     editor.loads = editor.loads.plus(tableId, backup.getLoads(schema.id()));
+    if (backup.erasures().isPurging(schema.id())) {
+      editor.erasures = new ErasureLog(List.of(Erasure.create(0, tableId, newSchema.name(), 0)), List.of());
+    }
     editor.namespace =
         editor.namespace.copyWith(copy -> {
           copy.schemas.addAll(newName == null ? namespace.schemas() : Set.of(newName.schemaName()));

@@ -45,6 +45,9 @@ public sealed interface CatalogCommand
         CatalogCommand.ReserveIds,
         CatalogCommand.WithReservedIds,
         CatalogCommand.CheckTable,
+        CatalogCommand.AdvanceErasure,
+ CatalogCommand.RecordBroker,
+ CatalogCommand.RemoveBroker,
         CatalogCommand.HoldParts,
         CatalogCommand.BeginRestore,
         CatalogCommand.StageRestore,
@@ -228,6 +231,19 @@ public sealed interface CatalogCommand
   record CheckTable(
       long tableId, long schemaEpoch, @Nullable Long loadVersion, @Nullable Long rowCount)
       implements CatalogCommand {}
+
+  /** Confirms nodes for an {@link Erasure} in {@code phase}, and ends that if nothing is left. */
+  @Tag(135)
+  record AdvanceErasure(long erasureId, Erasure.Phase phase, List<Integer> confirmedNodeIds)
+      implements CatalogCommand {}
+
+  /** Adds or replaces the record of a broker's data directory. */
+  @Tag(136)
+  record RecordBroker(ErasureLog.BrokerRecord broker) implements CatalogCommand {}
+
+  /** Deletes the broker records with {@code address}. A running broker records itself again. */
+  @Tag(137)
+  record RemoveBroker(String address) implements CatalogCommand {}
 
   /**
    * Keeps the parts of the writes below {@code endWriteId} that are released from now on, until the

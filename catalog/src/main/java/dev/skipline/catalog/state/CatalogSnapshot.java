@@ -46,7 +46,8 @@ public record CatalogSnapshot(
     int featureLevel,
     @Nullable List<Integer> skippedNodeIds,
     @Nullable Namespace namespace,
-    @Nullable LearningSettings learning) {
+    @Nullable LearningSettings learning,
+ @Nullable ErasureLog erasures) {
   public CatalogSnapshot {
     pendingWrites = requireNonNullElse(pendingWrites, Map.of());
     rowRevisions = requireNonNullElse(rowRevisions, Map.of());
@@ -121,7 +122,8 @@ public record CatalogSnapshot(
         state.featureLevel(),
         state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()),
         state.namespace().equals(Namespace.INITIAL) ? null : state.namespace(),
-        state.learning().equals(LearningSettings.DEFAULT) ? null : state.learning());
+        state.learning().equals(LearningSettings.DEFAULT) ? null : state.learning(),
+ state.erasures().equals(ErasureLog.EMPTY) ? null : state.erasures());
   }
 
   public CatalogState toState() {
@@ -165,7 +167,8 @@ public record CatalogSnapshot(
         results,
         featureLevel,
         skippedNodeIds == null ? TreePSet.empty() : TreePSet.from(skippedNodeIds),
-        requireNonNullElse(namespace, Namespace.INITIAL));
+        requireNonNullElse(namespace, Namespace.INITIAL),
+ requireNonNullElse(erasures, ErasureLog.EMPTY));
   }
 
   private static Map<Integer, PartSet> groupParts(List<Part> parts) {

@@ -68,7 +68,8 @@ public record CatalogState(
     RecentResults recentResults,
     int featureLevel,
     PSortedSet<Integer> skippedNodeIds,
-    Namespace namespace) {
+    Namespace namespace,
+    ErasureLog erasures) {
   public static final int DEFAULT_REPLICA_COUNT = 3;
 
   /** The table ID of a write or a part that belongs to no table. */
@@ -112,7 +113,7 @@ public record CatalogState(
           RecentResults.EMPTY,
           0,
           TreePSet.empty(),
-          Namespace.INITIAL);
+          Namespace.INITIAL, ErasureLog.EMPTY);
 
   /**
    * Returns the state after {@code entry}. A rejected command changes only the position and the
@@ -192,7 +193,7 @@ public record CatalogState(
         featureLevel,
         skippedNodeIds.plusAll(
             IntStream.range(nextNodeId, nextNodeId + SKIPPED_ID_COUNT).boxed().toList()),
-        namespace);
+        namespace, erasures);
   }
 
   /** Returns the last ID of {@link #getLineage} without building it. */

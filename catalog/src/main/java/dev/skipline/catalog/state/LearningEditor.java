@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.schema.Literals;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expressions;
@@ -90,6 +91,18 @@ final class LearningEditor {
             editor.getTable(change.tableId()),
             learned ->
                 learned.id() == change.projectionId() && learned.mode() == change.expectedMode()));
+  }
+
+  /** Drops the learned rollups whose definitions have a constant of a query, in any mode. */
+  void dropRollupsWithLiterals() {
+    for (Table table : editor.tables.values()) {
+      editor.putTable(
+          dropProjections(
+              table,
+              learned ->
+                  learned.projection() instanceof Projection.Rollup rollup
+                      && Literals.hasLiteral(rollup.keys(), rollup.aggregates())));
+    }
   }
 
   /** Stores {@code table} without the projections and parts that the modes and settings forbid. */

@@ -137,6 +137,11 @@ public final class RestoreEditor {
       CatalogState.listFiles(part).forEach(file -> checkReplicas(previous, file, command));
       editor.assignPart(part);
     }
+    for (Table table : backup.tables().values()) {
+      if (backup.erasures().isPurging(table.schema().id())) {
+        new ErasureEditor(editor).addErasure(table.schema().id());
+      }
+    }
     editor.openWrites = editor.openWrites.minus(command.writeId());
     editor.loadVersion = Math.max(previous.loadVersion(), backup.loadVersion()) + 1;
     return editor.loadVersion;

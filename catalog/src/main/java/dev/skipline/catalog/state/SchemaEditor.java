@@ -29,6 +29,7 @@ final class SchemaEditor {
       case SchemaChange.AddColumn add -> AddColumnEditor.applyChange(editor, add);
       case SchemaChange.AlterProfile alter -> AlterProfileEditor.applyChange(editor, alter);
       case SchemaChange.AlterUser alter -> AlterUserEditor.applyChange(editor, alter);
+      case SchemaChange.BeginErasure begin -> new ErasureEditor(editor).beginErasure(begin);
       case SchemaChange.ChangeAccess(AccessChange access) -> dispatchAccessChange(access);
       case SchemaChange.CreateSchema create -> CreateSchemaEditor.applyChange(editor, create);
       case SchemaChange.DropSchemas drop -> DropSchemasEditor.applyChange(editor, drop);

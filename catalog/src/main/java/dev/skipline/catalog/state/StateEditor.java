@@ -51,6 +51,7 @@ final class StateEditor {
   LearningSettings learning;
   WorkloadSettings workloads;
   Namespace namespace;
+  ErasureLog erasures;
   private String clusterId;
   private int replicaCount;
   private int featureLevel;
@@ -87,10 +88,11 @@ final class StateEditor {
     openWrites = previous.openWrites();
     pendingWrites = previous.pendingWrites();
     recovery = previous.recovery();
+    erasures = previous.erasures();
     copyContents(previous);
   }
 
-  /** Copies all that a backup has: everything but the cluster's identity, nodes and writes. */
+  /** Copies all that a backup has: everything but the cluster's identity, nodes, writes and erasures. */
   void copyContents(CatalogState source) {
     tables = source.tables();
     users = source.users();
@@ -141,6 +143,9 @@ final class StateEditor {
       case CatalogCommand.PublishRestore command ->
           value = RestoreEditor.publishRestore(this, command);
       case CatalogCommand.AgeRemovals command -> new RemovalEditor(this).ageRemovals(command);
+      case CatalogCommand.AdvanceErasure command -> new ErasureEditor(this).advanceErasure(command);
+      case CatalogCommand.RecordBroker(var broker) -> new ErasureEditor(this).recordBroker(broker);
+      case CatalogCommand.RemoveBroker(var address) -> new ErasureEditor(this).removeBroker(address);
       case CatalogCommand.SetRecoveryInfo(var changed) -> setRecoveryInfo(changed);
       case CatalogCommand.SetReplicaCount(int count) -> {
         setReplicaCount(count);
@@ -415,6 +420,6 @@ final class StateEditor {
         results,
         featureLevel,
         skippedNodeIds,
-        namespace);
+        namespace, erasures);
   }
 }

@@ -82,6 +82,18 @@ public final class AdminCommand {
   }
 
   @Command(
+      name = "remove-broker",
+      description = "Confirms that a broker's disk is gone, so that no erasure waits for it.")
+  void removeBroker(
+      @Mixin AdminTarget target,
+      @Parameters(paramLabel = "HOST:PORT", description = "As in system.erasures.pending_brokers.")
+          String address)
+      throws IOException {
+    target.callCatalog(catalog -> catalog.submitCommand(new CatalogCommand.RemoveBroker(address), TIMEOUT));
+    System.out.println("Erasures no longer wait for broker " + address + ", unless it runs.");
+  }
+
+  @Command(
       name = "accept-disks",
       description = "Confirms that storage nodes in state new_disk have their intended volumes.")
   void acceptDisks(

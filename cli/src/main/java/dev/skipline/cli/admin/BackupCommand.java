@@ -128,11 +128,11 @@ public final class BackupCommand {
   void listBackups(@Mixin Location location) throws IOException {
     try (ObjectStore store = location.parseSource().openStore()) {
       List<Listing> backups = new BackupRepository(store).listBackups();
-      printRow("NAME", "STATE", "VERSION", "TABLES", "ROWS", "FILES", "BYTES");
+      printRow("NAME", "STATE", "VERSION", "TABLES", "ROWS", "FILES", "BYTES", "ERASED_ROWS");
       for (Listing backup : backups) {
         BackupSummary summary = backup.summary();
         if (summary == null) {
-          printRow(backup.name(), "damaged", "-", "-", "-", "-", "-");
+          printRow(backup.name(), "damaged", "-", "-", "-", "-", "-", "-");
         } else {
           printRow(
               backup.name(),
@@ -141,7 +141,8 @@ public final class BackupCommand {
               summary.tableCount(),
               summary.rowCount(),
               summary.fileCount(),
-              summary.byteCount());
+              summary.byteCount(),
+ backup.holdsErasedRows(backups) ? "yes" : "no");
         }
       }
     }
@@ -251,6 +252,9 @@ public final class BackupCommand {
       BackupRepository repository = new BackupRepository(store);
       Listing backup = repository.selectBackup(name);
       BackupContents contents = repository.readContents(backup.name());
+      if (backup.holdsErasedRows(repository.listBackups())) {
+        System.err.println("Backup " + backup.name() + " may hold erased rows; repeat the erasures that followed it.");
+      }
       RestoreJob.Result result =
           transfer.runJob(
               target.choice,
@@ -287,6 +291,6 @@ public final class BackupCommand {
   }
 
   private static void printRow(Object... cells) {
-    System.out.printf("%-28s %-12s %10s %6s %14s %9s %16s%n", cells);
+    System.out.printf("%-28s %-12s %10s %6s %14s %9s %16s %11s%n", cells);
   }
 }

@@ -137,6 +137,15 @@ public sealed interface SchemaChange {
   @Tag(100)
   record TruncateTable(long tableId, long loadVersion) implements SchemaChange {}
 
+  /**
+   * Begins to erase every row that was removed from the table, and purges its removals.
+   *
+   * @param bytesByRemoval the size of each removal before the rows were selected. If one differs, rows
+   *     may have been restored that the predicate has not seen.
+   */
+  @Tag(135)
+  record BeginErasure(long tableId, Map<Long, Long> bytesByRemoval) implements SchemaChange {}
+
   /** Ends an HTTP token of a user. Needs {@link RevokedTokens#FEATURE_LEVEL}. */
   @Tag(150)
   record RevokeToken(String userName, RevokedTokens.TokenId token) implements SchemaChange {}

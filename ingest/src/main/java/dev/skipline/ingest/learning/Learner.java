@@ -1,5 +1,6 @@
 package dev.skipline.ingest.learning;
 
+import java.util.function.Supplier;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.FatalErrors;
@@ -39,18 +40,33 @@ public final class Learner implements AutoCloseable {
   private final QueryContext context =
       new QueryContext(false, false, new MemoryBudget("learning", 0, null));
   private final List<Thread> threads;
+  private final Supplier<Advisor> createAdvisor;
   private volatile boolean isClosed;
+
+  // Guarded by this.
+  private Advisor advisor;
 
   /** Starts the learner of one leadership term. */
   public Learner(RpcClient client, CatalogClient catalog) {
     this.catalog = catalog;
     Benefits benefits = new Benefits(log);
-    Advisor advisor = new Advisor(catalog, new TableSampler(client), log, benefits);
+    createAdvisor = () -> new Advisor(catalog, new TableSampler(client), log, benefits);
+    advisor = createAdvisor.get();
     LearnedBuilder builder = new LearnedBuilder(catalog, client, context, benefits);
     threads =
         List.of(
-            startLoop("learning-advisor", benefits::applyDecay, advisor::adviseTable),
+            startLoop("learning-advisor", benefits::applyDecay, this::adviseTable),
             startLoop("learning-builder", _ -> {}, builder::startStep));
+  }
+
+  private synchronized boolean adviseTable(Table table) {
+    return advisor.adviseTable(table);
+  }
+
+  /** Discards the sampled rows and the templates with literals, once no search uses them. */
+  public synchronized void clearValues() {
+    log.removeLiterals();
+    advisor = createAdvisor.get();
   }
 
   public Empty addReport(WorkloadLog.Report report) {

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.learning;
 
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
@@ -23,6 +24,7 @@ public final class WorkloadReporter implements AutoCloseable {
 
   public WorkloadReporter(CatalogClient catalog) {
     this.catalog = catalog;
+    ErasableCaches.registerCache(this, WorkloadReporter::removeLiterals);
     var _ =
         sender.scheduleWithFixedDelay(
             FatalErrors.guardPeriodicTask(this::sendReport),
@@ -35,7 +37,12 @@ public final class WorkloadReporter implements AutoCloseable {
     return log;
   }
 
-  private void sendReport() {
+  /** Waits for a report that is being sent. */
+  private synchronized void removeLiterals() {
+    log.removeLiterals();
+  }
+
+  private synchronized void sendReport() {
     WorkloadLog.Report report = log.drainReport();
     try {
       if (!report.equals(WorkloadLog.Report.EMPTY)) {

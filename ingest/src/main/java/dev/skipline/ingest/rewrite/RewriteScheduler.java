@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import java.util.function.BooleanSupplier;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.core.error.FatalErrors;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs compaction, retention and abandoned backfills on the catalog leader. It keeps no durable
+ * Runs compaction, retention, purges, erasures and abandoned backfills on the catalog leader. It keeps no durable
  * state: the catalog's parts say what is left to do, and a commit whose inputs have changed fails.
  */
 public final class RewriteScheduler implements AutoCloseable {
@@ -50,7 +51,7 @@ public final class RewriteScheduler implements AutoCloseable {
   private volatile boolean isClosed;
 
   /** Starts the scheduler of one leadership term. It closes {@code catalog} when it is closed. */
-  public RewriteScheduler(RpcClient client, CatalogClient catalog) {
+  public RewriteScheduler(RpcClient client, CatalogClient catalog, Runnable clearLearner) {
     this.client = client;
     this.catalog = catalog;
     Compactor compactor = new Compactor(catalog, client, context);
@@ -63,6 +64,10 @@ public final class RewriteScheduler implements AutoCloseable {
             pollTables(
                 POLL_INTERVAL, table -> OutdatedRollups.replaceRollups(catalog, table.schema())));
     startLoop("backfill", () -> pollTables(BACKFILL_CHECK_INTERVAL, this::resumeBackfills));
+    Purger purger = new Purger(catalog, client, context);
+    startLoop("purge", () -> repeatStep("A purge", purger::purgeNextDays));
+    ErasureTracker erasures = new ErasureTracker(catalog, client, clearLearner);
+    startLoop("erasure", () -> repeatStep("An erasure", erasures::advanceErasures));
   }
 
   private void startLoop(String name, Step step) {
@@ -77,6 +82,19 @@ public final class RewriteScheduler implements AutoCloseable {
                 Thread.currentThread().interrupt();
               }
             }));
+  }
+
+  /** Runs {@code step}, and then pauses unless it has returned true. */
+  private static void repeatStep(String subject, BooleanSupplier step) throws InterruptedException {
+    try {
+      if (step.getAsBoolean()) {
+        return;
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      FatalErrors.exitIfFatal(failure);
+      LOGGER.warn("{} failed and will be retried: {}", subject, failure.toString());
+    }
+    Thread.sleep(POLL_INTERVAL);
   }
 
   private void pollTables(Duration interval, Consumer<Table> action) throws InterruptedException {

@@ -275,8 +275,8 @@ public final class CatalogNode implements AutoCloseable {
       if (term != null) {
         CatalogClient catalog =
             new CatalogClient(rpc, catalogMembers, term.member().getAppliedLog().state());
-        rewrites = new RewriteScheduler(rpc, catalog);
         learner = new Learner(rpc, catalog);
+        rewrites = new RewriteScheduler(rpc, catalog, learner::clearValues);
       }
     }
     return current;

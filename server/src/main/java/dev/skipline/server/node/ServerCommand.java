@@ -1,5 +1,6 @@
 package dev.skipline.server.node;
 
+import dev.skipline.storage.io.DurableFiles;
 import dev.skipline.broker.Broker;
 import dev.skipline.broker.querylog.QueryLogArchive;
 import dev.skipline.broker.session.QueryWarmUp;
@@ -56,6 +57,7 @@ public final class ServerCommand implements Callable<Integer> {
     ShutdownHook shutdown = ShutdownHook.install();
     PauseMonitor.start();
     lockDataDirectory();
+    deleteTemporaryFiles();
     if (options.readyFile != null) {
       Files.deleteIfExists(options.readyFile);
     }
@@ -112,6 +114,7 @@ public final class ServerCommand implements Callable<Integer> {
                 Duration.ofDays(options.queryLogDays),
                 (long) options.queryLogMebibytes << 20));
     shutdown.addService(sessions);
+    broker.followErasures(sessions);
     broker.listenForPeers();
     Authenticator authenticator = new Authenticator(broker);
     BrokerServices brokerServices =
@@ -175,6 +178,15 @@ public final class ServerCommand implements Callable<Integer> {
       // A volume may belong to another user. The launcher's umask then protects each new file.
       getLogger()
           .warn("Cannot set the mode of {} to 0700: {}", options.dataDirectory, failure.toString());
+    }
+  }
+
+  /** A crash can leave a partial copy of the warm-up samples, which no erasure would reach. */
+  private void deleteTemporaryFiles() {
+    try {
+      DurableFiles.deleteTemporaryFiles(options.dataDirectory);
+    } catch (IOException failure) {
+      getLogger().warn("Cannot delete the temporary files of {}: {}", options.dataDirectory, failure.toString());
     }
   }
 

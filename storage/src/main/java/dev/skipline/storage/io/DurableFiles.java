@@ -1,5 +1,6 @@
 package dev.skipline.storage.io;
 
+import java.nio.file.DirectoryStream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -48,6 +49,22 @@ public final class DurableFiles {
       moveFile(Files.write(temporary, content), target);
     } finally {
       Files.deleteIfExists(temporary);
+    }
+  }
+
+  /** Deletes {@code file} if it exists, and syncs its directory. */
+  public static void deleteFile(Path file) throws IOException {
+    if (Files.deleteIfExists(file)) {
+      syncPath(getParent(file));
+    }
+  }
+
+  /** Deletes what a crash in {@link #writeFile} has left. No such write may be running. */
+  public static void deleteTemporaryFiles(Path directory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, ".*.tmp")) {
+      for (Path file : files) {
+        deleteFile(file);
+      }
     }
   }
 

@@ -138,6 +138,22 @@ public final class WarmUp<T> implements AutoCloseable {
         || totalBytes > WarmUpPolicy.MAX_TOTAL_BYTES / 2;
   }
 
+  /** Deletes all samples, in memory and on disk. It throws during a replay, which has a copy. */
+  public void deleteSamples() throws IOException {
+    try (var _ = writeGate.acquirePermit()) {
+      synchronized (saveLock) {
+        synchronized (this) {
+          if (isReplaying) {
+            throw new IOException("the samples of " + file + " are being replayed");
+          }
+          samples.clear();
+          totalBytes = 0;
+        }
+        DurableFiles.deleteFile(file);
+      }
+    }
+  }
+
   public boolean isReplaying() {
     return isReplaying;
   }
@@ -153,12 +169,12 @@ public final class WarmUp<T> implements AutoCloseable {
         return 0;
       }
       requests = List.copyOf(samples).reversed();
+      isReplaying = true;
     }
     long startNanos = System.nanoTime();
     AtomicInteger startedCount = new AtomicInteger();
     AtomicInteger successCount = new AtomicInteger();
     AtomicBoolean isStopped = new AtomicBoolean();
-    isReplaying = true;
     // The compiler needs the other cores.
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     ExecutorService threads =

@@ -1,5 +1,6 @@
 package dev.skipline.worker.read;
 
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
@@ -41,6 +42,7 @@ final class ArrayCache implements MemoryHolder, AutoCloseable {
         new MemoryBudget(
             "join table cache", nodePool.getLimitBytes() / POOL_SHARE_DIVISOR, nodePool);
     memory.setHolder(this);
+    ErasableCaches.registerCache(this, cache -> cache.evictEntries(Long.MAX_VALUE));
   }
 
   /** The arrays of one request, which stay cached until it is closed. */

@@ -85,6 +85,7 @@ public final class ReadService implements AutoCloseable {
     loadMeter = new LoadMeter(server.getNodePool().getLimitBytes(), warmUp);
     server.register(
         ReadProtocol.GET_LOAD, _ -> CompletableFuture.completedFuture(loadMeter.getLoad()));
+    ErasureService.registerHandlers(server, store, heldResults, warmUp);
     files = new LocalReader(store, scrubber);
     SharedCacheService.registerHandlers(server, Runtime.getRuntime().maxMemory() / 12);
     server.registerTask(ReadProtocol.SCAN, this::startSampledScan);

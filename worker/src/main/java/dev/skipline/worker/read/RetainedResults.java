@@ -289,4 +289,8 @@ final class RetainedResults {
       packed.forEach(output::addPacked);
     }
   }
+
+  List<UUID> listResultIds() {
+    return List.copyOf(entries.asMap().keySet());
+  }
 }

@@ -1,5 +1,6 @@
 package dev.skipline.worker.read;
 
+import java.io.IOException;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.SemanticsVersion;
@@ -88,6 +89,10 @@ public final class ScanWarmUp implements AutoCloseable {
                 address, ReadProtocol.DISCARD_RESULT, held.resultId(), REPLAY_TIMEOUT);
           }
         });
+  }
+
+  void deleteSamples() throws IOException {
+    samples.deleteSamples();
   }
 
   @Override

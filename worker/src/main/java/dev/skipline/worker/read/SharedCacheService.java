@@ -1,5 +1,6 @@
 package dev.skipline.worker.read;
 
+import dev.skipline.core.memory.ErasableCaches;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.rpc.Empty;
@@ -37,6 +38,7 @@ final class SharedCacheService {
             .executor(Runnable::run)
             .<String, byte[]>weigher((_, value) -> ENTRY_OVERHEAD_BYTES + value.length)
             .build();
+    ErasableCaches.registerCache(cache, Cache::invalidateAll);
   }
 
   static void registerHandlers(RpcServer server, long capacityBytes) {

@@ -301,6 +301,17 @@ public final class FileStore {
     return files.values().stream().map(Entry::file).toList();
   }
 
+  /** Returns the files in the directory, those whose deletion is deferred included. */
+  public List<FileId> listDirectory() throws IOException {
+    // A crash must not bring back a file that was reported as deleted.
+    DurableFiles.syncPath(drive.fileDirectory);
+    return MoreFiles.listFiles(drive.fileDirectory).stream()
+        .map(LocalFile::fromPath)
+        .filter(Objects::nonNull)
+        .map(LocalFile::id)
+        .toList();
+  }
+
   /** Returns the files that were corrupt, truncated or missing when last verified. */
   public Set<FileId> listDamagedFiles() {
     return Set.copyOf(damagedFiles);

@@ -1,5 +1,6 @@
 package dev.skipline.planner.access.workload;
 
+import dev.skipline.core.schema.Literals;
 import dev.skipline.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -160,6 +161,14 @@ public final class WorkloadLog {
   private void removeTemplate(Template template) {
     templates.remove(template);
     totalWeight -= weighTemplate(template);
+  }
+
+  /** Removes the templates that have a constant of a query. */
+  public synchronized void removeLiterals() {
+    templates.keySet().stream()
+        .filter(template -> template instanceof GroupTemplate group && Literals.hasLiteral(group.keys(), group.aggregates()))
+        .toList()
+        .forEach(this::removeTemplate);
   }
 
   public synchronized Report createReport() {

@@ -1,0 +1,106 @@
+package dev.skipline.catalog.state;
+
+import java.util.Map;
+import dev.skipline.catalog.state.Erasure.Phase;
+import dev.skipline.catalog.state.ErasureLog.BrokerRecord;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.SchemaChange;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Changes the {@link ErasureLog}. It ends a phase only if the state shows that nothing is left. */
+final class ErasureEditor {
+  /** The number of erasures beyond which the oldest complete one is forgotten. */
+  private static final int MAX_ERASURE_COUNT = 1000;
+
+  private final StateEditor editor;
+
+  ErasureEditor(StateEditor editor) {
+    this.editor = editor;
+  }
+
+  /** Purges the table's removals, whose rows no predicate has seen, and records the erasure. */
+  void beginErasure(SchemaChange.BeginErasure change) {
+    long tableId = change.tableId();
+    Map<Long, Long> bytesByRemoval = Erasure.measureRemovals(editor.previous, tableId, Long.MAX_VALUE);
+    if (!bytesByRemoval.entrySet().containsAll(change.bytesByRemoval().entrySet())) {
+      throw SqlException.of(SqlState.SERIALIZATION_FAILURE, "a removal of table \"%s\" was restored or has ended during the erasure", editor.getTable(tableId).schema().name());
+    }
+    bytesByRemoval.keySet().forEach(new RemovalEditor(editor)::purgeRemoval);
+    addErasure(tableId);
+  }
+
+  void addErasure(long tableId) {
+    List<Erasure> erasures = new ArrayList<>(editor.erasures.erasures());
+    if (erasures.size() >= MAX_ERASURE_COUNT && erasures.getFirst().phase() == Phase.COMPLETE) {
+      erasures.removeFirst();
+    }
+    String tableName = editor.getTable(tableId).schema().name();
+    erasures.add(Erasure.create(editor.nextId++, tableId, tableName, editor.entry.timeMillis()));
+    editor.erasures = new ErasureLog(List.copyOf(erasures), editor.erasures.brokers());
+  }
+
+  void advanceErasure(CatalogCommand.AdvanceErasure command) {
+    editor.erasures =
+        new ErasureLog(
+            editor.erasures.erasures().stream()
+                .map(erasure ->
+                    erasure.id() == command.erasureId() && erasure.phase() == command.phase()
+                        ? confirmNodes(erasure, command.confirmedNodeIds())
+                        : erasure)
+                .toList(),
+            editor.erasures.brokers());
+  }
+
+  private Erasure confirmNodes(Erasure erasure, List<Integer> confirmedNodeIds) {
+    CatalogState state = editor.previous;
+    List<Integer> nodeIds = new ArrayList<>(erasure.listPendingNodes(state));
+    nodeIds.removeAll(confirmedNodeIds);
+    // The tracker's last command confirms no node, and follows the clearing of every other process.
+    boolean isCleared = confirmedNodeIds.isEmpty() && nodeIds.isEmpty() && erasure.listPendingBrokers(state).isEmpty();
+    Phase phase =
+        switch (erasure.phase()) {
+          case PURGING -> erasure.isPurged(state) ? Phase.CLEARING : Phase.PURGING;
+          case CLEARING -> isCleared ? Phase.VERIFYING : Phase.CLEARING;
+          case VERIFYING, COMPLETE -> isCleared ? Phase.COMPLETE : erasure.phase();
+        };
+    long endWriteId = erasure.endWriteId();
+    if (phase != erasure.phase()) {
+      new LearningEditor(editor).dropRollupsWithLiterals();
+      endWriteId = phase == Phase.COMPLETE ? 0 : editor.nextId;
+      nodeIds = phase == Phase.COMPLETE ? List.of() : List.copyOf(state.nodes().keySet());
+    }
+    boolean endsPurge = erasure.phase() == Phase.PURGING && phase == Phase.CLEARING;
+    return new Erasure(
+        erasure.id(),
+        erasure.tableId(),
+        erasure.tableName(),
+        erasure.timeMillis(),
+        phase,
+        endsPurge ? editor.position : erasure.purgePosition(),
+        // A version of its own separates the backups with the rows from those without.
+        endsPurge ? ++editor.loadVersion : erasure.cleanLoadVersion(),
+        endWriteId,
+        List.copyOf(nodeIds),
+        phase == erasure.phase() || phase != Phase.COMPLETE
+            ? erasure.completionMillis()
+            : Long.valueOf(editor.entry.timeMillis()));
+  }
+
+  void recordBroker(BrokerRecord broker) {
+    List<BrokerRecord> brokers = new ArrayList<>(editor.erasures.brokers());
+    brokers.removeIf(known -> known.directoryId().equals(broker.directoryId()));
+    brokers.add(broker);
+    editor.erasures = new ErasureLog(editor.erasures.erasures(), List.copyOf(brokers));
+  }
+
+  void removeBroker(String address) {
+    List<BrokerRecord> brokers = new ArrayList<>(editor.erasures.brokers());
+    if (!brokers.removeIf(known -> known.address().equals(address))) {
+      throw SqlException.of(
+          SqlState.UNDEFINED_OBJECT, "no broker is recorded with address \"%s\"", address);
+    }
+    editor.erasures = new ErasureLog(editor.erasures.erasures(), List.copyOf(brokers));
+  }
+}
