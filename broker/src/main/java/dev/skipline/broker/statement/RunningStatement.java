@@ -68,7 +68,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private @Nullable Runnable resultCloser;
   private boolean logsSuccess = true;
   private boolean acceptsCachedSnapshot;
-  private boolean finished;
+  private volatile boolean finished;
   private volatile boolean isSuspended;
   private volatile long loadVersion;
   private final AtomicLong rowCount = new AtomicLong();

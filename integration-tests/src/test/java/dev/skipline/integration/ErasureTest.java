@@ -1,0 +1,223 @@
+package dev.skipline.integration;
+
+import static dev.skipline.integration.TestCluster.executeSql;
+import static dev.skipline.integration.TestCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** DELETE ... WITH PURGE, judged by the decoded content of every file of the cluster. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ErasureTest {
+  /** The least number, which is also in the synopses of the manifests. */
+  private static final String NUMBER = "+35799000000";
+
+  private static final String KEPT_NUMBER = "+35799000008";
+  private static final String RULE_LITERAL = "99000013";
+  private static final String LAST_ERASURE = " FROM system.erasures ORDER BY erasure_id DESC LIMIT 1";
+
+  private static TestCluster cluster;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        TestCluster.configure(4, 2, List.of("-XX:TieredStopAtLevel=1"), List.of());
+    cluster.startAllNodes();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  @Order(1)
+  void leavesNoTraceEvenOnNodesThatWereDown() throws Exception {
+    createCalls("calls");
+    cluster.executeSql("CREATE INDEX ON calls (number)");
+    cluster.executeSql(
+        "CREATE MATERIALIZED VIEW per_number AS SELECT number, count(*) FROM calls GROUP BY 1");
+    loadCalls("calls", "kept");
+    loadCalls("calls", "removed");
+    cluster.executeSql("ALTER TABLE calls DROP LOAD 'removed'");
+    try (Connection connection = cluster.connect("broker-2");
+        PreparedStatement lookup =
+            connection.prepareStatement("SELECT count(*) FROM calls WHERE number = ?")) {
+      lookup.setString(1, NUMBER);
+      assertThat(TestCluster.readRows(lookup.executeQuery())).containsExactly("700");
+    }
+    StorageFaults.waitUntil(
+        "the query is logged", () -> findTraces(NUMBER).toString().contains("broker-2/query-log"));
+    assertThat(findTraces(NUMBER)).anyMatch(file -> file.contains("storage-4/files"));
+    runOnCluster("backup", "create", directory.toString());
+
+    cluster.killNodes("storage-4", "broker-2");
+    cluster.waitUntilResult(
+        "SELECT count(*) FROM system.nodes WHERE role = 'storage' AND state = 'up'", "3");
+    // The erasure also covers the rows that an earlier, restorable DELETE has removed.
+    cluster.executeSql("DELETE FROM calls WHERE number = '" + NUMBER + "' AND tower < 7000");
+    cluster.executeSql("DELETE FROM calls WHERE number = '" + NUMBER + "' WITH PURGE");
+    assertThat(cluster.queryRows("SELECT count(*) FROM calls")).containsExactly("13300");
+    assertThat(cluster.queryRows("SELECT count(*) FROM system.removals")).containsExactly("0");
+    String waiting =
+        "SELECT state, cardinality(pending_nodes), cardinality(pending_brokers)" + LAST_ERASURE;
+    cluster.waitUntilResult(waiting, "clearing|1|1");
+    assertThat(findTraces(NUMBER))
+        .isNotEmpty()
+        .allMatch(file -> file.contains("storage-4/") || file.contains("broker-2/"));
+
+    cluster.startNodes("storage-4");
+    cluster.waitUntilResult(waiting, "clearing|0|1");
+    cluster.startNodes("broker-2");
+    cluster.waitUntilResult(waiting, "complete|0|0");
+    assertThat(findTraces(NUMBER)).isEmpty();
+    assertThat(findTraces(KEPT_NUMBER)).isNotEmpty();
+    assertThat(findTraces("FROM calls WHERE number = $1")).isNotEmpty();
+    assertThat(cluster.queryRows("SELECT query FROM system.queries WHERE query LIKE 'DELETE%'"))
+        .containsExactlyInAnyOrder(
+            "DELETE FROM calls WHERE number = ? AND tower < ?",
+            "DELETE FROM calls WHERE number = ? WITH PURGE");
+
+    assertThatThrownBy(() -> loadCalls("calls", "removed")).hasMessageContaining("removed");
+    assertThat(cluster.queryRows("SELECT count(*), sum(count) FROM per_number"))
+        .containsExactly("19|13300");
+    assertThat(cluster.queryRows("SELECT count(*) FROM calls WHERE number = '" + KEPT_NUMBER + "'"))
+        .containsExactly("700");
+
+    runOnCluster("backup", "create", directory.toString());
+    List<String> backups =
+        CommandResult.runSkipline("backup", "list", directory.toString())
+            .assertSuccess()
+            .lines()
+            .toList();
+    assertThat(backups.get(1)).endsWith(" yes");
+    assertThat(backups.get(2)).endsWith(" no");
+    assertThat(backups.get(2).split(" +")[2])
+        .isEqualTo(cluster.queryRows("SELECT clean_load_version" + LAST_ERASURE).getFirst());
+    assertThat(TraceFinder.findFiles(directory, NUMBER)).isNotEmpty();
+    CommandResult.runSkipline("backup", "expire", directory.toString(), "--keep=1").assertSuccess();
+    assertThat(TraceFinder.findFiles(directory, NUMBER)).isEmpty();
+  }
+
+  @Test
+  @Order(2)
+  void conflictsWithTheRestoreOfRowsThatItHasNotSeen() throws Exception {
+    createCalls("restored");
+    loadCalls("restored", "removed");
+    cluster.executeSql("ALTER TABLE restored DROP LOAD 'removed'");
+    try (Connection connection = cluster.connect()) {
+      connection.setAutoCommit(false);
+      executeSql(connection, "DELETE FROM restored WHERE tower = 1 WITH PURGE");
+      cluster.executeSql(
+          cluster.queryRows("SELECT 'RESTORE REMOVAL ' || removal_id FROM system.removals").getFirst());
+      assertThatThrownBy(connection::commit).hasFieldOrPropertyWithValue("SQLState", "40001");
+    }
+    assertThat(cluster.queryRows("SELECT * FROM system.erasures WHERE table_name = 'restored'"))
+        .isEmpty();
+  }
+
+  @Test
+  @Order(3)
+  void needsTheAdminPrivilege() throws Exception {
+    cluster.executeSql("CREATE ROLE clerk; GRANT SELECT, DELETE ON restored TO clerk");
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "SET ROLE clerk");
+      assertThatThrownBy(() -> executeSql(connection, "DELETE FROM restored WITH PURGE"))
+          .hasFieldOrPropertyWithValue("SQLState", "42501");
+    }
+  }
+
+  @Test
+  @Order(4)
+  void waitsForLaterRemovalsAndDeadBrokersAndDropsLearnedLiterals() throws Exception {
+    createCalls("dropped");
+    loadCalls("dropped", "first");
+    cluster.executeSql("ALTER SYSTEM SET skipline.learning_budget_percent = 1000");
+    cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1ms'");
+    String learned =
+        "SELECT count(*) FROM (SELECT definition FROM system.%s) d WHERE strpos(definition, '%s') > 0";
+    String rollups = learned.formatted("learned_projections", RULE_LITERAL);
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "SET skipline.cache = off");
+      StorageFaults.waitUntil(
+          "a rollup with the literal is learned",
+          () -> {
+            queryRows(
+                connection,
+                "SELECT sum(length(md5(tower || number || '%s'))) FROM calls".formatted(RULE_LITERAL));
+            return !queryRows(connection, rollups).equals(List.of("0"));
+          });
+    }
+    cluster.killNodes("broker-2");
+    cluster.executeSql("DELETE FROM dropped WHERE tower = 5 WITH PURGE; DROP TABLE dropped");
+    cluster.waitUntilResult(
+        "SELECT state, cardinality(pending_removals)" + LAST_ERASURE, "purging|1");
+    cluster.executeSql(
+        cluster.queryRows("SELECT 'PURGE REMOVAL ' || pending_removals[1]" + LAST_ERASURE).getFirst());
+    cluster.waitUntilResult(
+        "SELECT state, cardinality(pending_nodes), cardinality(pending_brokers)" + LAST_ERASURE,
+        "clearing|0|1");
+    TestCluster.deleteRecursively(cluster.getDataDirectory("broker-2"));
+    runOnCluster(
+        "admin",
+        "remove-broker",
+        cluster.queryRows("SELECT pending_brokers[1]" + LAST_ERASURE).getFirst());
+    cluster.waitUntilResult("SELECT state" + LAST_ERASURE, "complete");
+    assertThat(findTraces(RULE_LITERAL))
+        .allMatch(file -> file.contains("/raft/") || file.contains("/markers/"));
+    assertThat(cluster.queryRows(rollups)).containsExactly("0");
+    assertThat(cluster.queryRows(learned.formatted("query_templates", RULE_LITERAL)))
+        .containsExactly("0");
+  }
+
+  @Test
+  @Order(5)
+  @ExpectedFailure("E1")
+  void removesTheLiteralOfALearnedRollupFromTheCatalogHistory() throws Exception {
+    assertThat(findTraces(RULE_LITERAL))
+        .noneMatch(file -> file.contains("/raft/") || file.contains("/markers/"));
+  }
+
+  private static void createCalls(String table) throws Exception {
+    cluster.executeSql(
+        "CREATE TABLE %s (at date, number text, tower int) WITH (time_column = 'at', cluster_by = 'tower')"
+            .formatted(table));
+  }
+
+  /** Loads 700 rows of each of 20 numbers, over 3 days. */
+  private static void loadCalls(String table, String loadId) throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "SET skipline.load_id = '" + loadId + "'");
+      TestCluster.copyCsv(
+          connection,
+          table,
+          StorageFaults.generateCsv(
+              14_000,
+              row -> "2027-01-0%s,+357990000%02d,%s".formatted(1 + row % 3, row % 20, row + loadId.length())));
+    }
+  }
+
+  private static List<String> findTraces(String value) throws IOException {
+    return TraceFinder.findFiles(cluster.getLocalCluster().getDirectory(), value);
+  }
+
+  private static void runOnCluster(String command, String subcommand, String argument) throws Exception {
+    CommandResult.runSkipline(
+            command, subcommand, argument, "--data-directory=" + cluster.getLocalCluster().getDirectory())
+        .assertSuccess();
+  }
+}
