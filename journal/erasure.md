@@ -26,7 +26,8 @@ query log.
 
 | Question | Choice | Rejected |
 |---|---|---|
-| Unit of the purge | The part, one day per commit | The segment, as in the first version. It saves bytes only if a subscriber misses most segments of a day, and needs parts that share files and a manifest cut from the old one. |
+| Who purges | The compactor, which has parallel jobs, batches and retries | A loop of its own, as in the first version: one job at a time, and it races with compaction. |
+| Unit of the purge | The part, with those of its day and projection | The segment, as in the first version. It saves bytes only if a subscriber misses most segments of a day, and needs parts that share files and a manifest cut from the old one. |
 | Proof on a storage node | Its directory listing, minus the files of live and retained parts and of open writes, taken once per phase and then watched until empty | Confirmed tombstones, which miss orphans. A fresh comparison in each poll, which never ends while compaction runs. |
 | One pass or two | Two. After the first, no node has a source of the rows. | One: a repair, a backup's held part or a paused broker can write to a node that has already confirmed. |
 | Brokers that are down | Each records its data directory in the catalog, and an erasure waits for all records. The price is `admin remove-broker` for a disk that is gone. | Waiting only for live brokers, which is early. Keying by address: two brokers can have the same one. |
@@ -35,7 +36,8 @@ query log.
 | Backups | The end of the purge takes a load version of its own, and each backup stores the latest such version. | Recording locations in the catalog: the cluster has no credentials, and does not see `expire` or copies. |
 
 A restore of a removal between the statement and its commit would bring back rows that the predicate never saw,
-so the commit checks the sizes of the removals that it purges.
+so the catalog records the version of the latest restore. Comparing the table's removals instead failed whenever one
+expired, and missed one that was made and restored meanwhile.
 
 ## What remains
 

@@ -38,7 +38,7 @@ public final class BackupState {
     editor.copyContents(state);
     editor.retained = RetainedPartSet.EMPTY.withGracePeriod(state.retained().gracePeriodMillis());
     editor.rowRevisions = TreePMap.empty();
-    editor.erasures = new ErasureLog(state.erasures().listPurging(), List.of());
+    editor.erasures = ErasureLog.EMPTY.withErasures(state.erasures().listPurging());
     for (Table table : state.tables().values()) {
       editor.putTable(
           new Table(
@@ -103,7 +103,7 @@ public final class BackupState {
             newSchema, PartSets.replaceParts(Map.of(), List.of(), parts), learnedProjections));
     editor.loads = editor.loads.plus(tableId, backup.getLoads(schema.id()));
     if (backup.erasures().isPurging(schema.id())) {
-      editor.erasures = new ErasureLog(List.of(Erasure.create(0, tableId, newSchema.name(), 0)), List.of());
+      editor.erasures = ErasureLog.EMPTY.withErasures(List.of(Erasure.create(0, tableId, newSchema.name(), 0)));
     }
     editor.namespace =
         editor.namespace.copyWith(copy -> {

@@ -1,9 +1,8 @@
 package dev.skipline.catalog.state;
 
-import java.util.TreeMap;
-import java.util.Map;
+
+
 import dev.skipline.core.codec.Tag;
-import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.List;
@@ -52,20 +51,9 @@ public record Erasure(
     return new Erasure(id, tableId, tableName, timeMillis, Phase.PURGING, 0, 0, 0, List.of(), null);
   }
 
-  /** Returns the bytes of each removal of the table's rows up to {@code loadVersion}, by its ID. */
-  public static Map<Long, Long> measureRemovals(CatalogState state, long tableId, long loadVersion) {
-    Map<Long, Long> bytesByRemoval = new TreeMap<>();
-    for (Removal removal : state.retained().removals().values()) {
-      if (removal.schema().id() == tableId && removal.kind() != Removal.Kind.DROP_COLUMN && removal.loadVersion() <= loadVersion) {
-        bytesByRemoval.put(removal.id(), CatalogState.countBytes(state.retained().listParts(removal)));
-      }
-    }
-    return bytesByRemoval;
-  }
-
   /** Whether {@code part}, of this erasure's table, must be rewritten for it. */
-  public boolean coversPart(Part part) {
-    DeletedRows deletions = part.deletions();
+  private boolean coversPart(Part part) {
+    Part.Deletions deletions = part.deletions();
     return phase == Phase.PURGING && deletions != null && deletions.firstWriteId() < id;
   }
 

@@ -1,6 +1,6 @@
 package dev.skipline.catalog.state;
 
-import java.util.Map;
+
 import dev.skipline.catalog.state.Erasure.Phase;
 import dev.skipline.catalog.state.ErasureLog.BrokerRecord;
 import dev.skipline.core.error.SqlException;
@@ -23,12 +23,23 @@ final class ErasureEditor {
   /** Purges the table's removals, whose rows no predicate has seen, and records the erasure. */
   void beginErasure(SchemaChange.BeginErasure change) {
     long tableId = change.tableId();
-    Map<Long, Long> bytesByRemoval = Erasure.measureRemovals(editor.previous, tableId, Long.MAX_VALUE);
-    if (!bytesByRemoval.entrySet().containsAll(change.bytesByRemoval().entrySet())) {
-      throw SqlException.of(SqlState.SERIALIZATION_FAILURE, "a removal of table \"%s\" was restored or has ended during the erasure", editor.getTable(tableId).schema().name());
+    long restoreVersion = editor.erasures.restoreVersion();
+    // The restore of an earlier step of this transaction has the version after that of the state.
+    if (restoreVersion > change.loadVersion() && restoreVersion <= editor.previous.loadVersion()) {
+      throw SqlException.of(SqlState.SERIALIZATION_FAILURE, "a removal was restored during the erasure of table \"%s\"", editor.getTable(tableId).schema().name());
     }
-    bytesByRemoval.keySet().forEach(new RemovalEditor(editor)::purgeRemoval);
+    for (Removal removal : editor.retained.removals().values()) {
+      if (removal.schema().id() == tableId && removal.kind() != Removal.Kind.DROP_COLUMN) {
+        new RemovalEditor(editor).purgeRemoval(removal.id());
+      }
+    }
     addErasure(tableId);
+  }
+
+  void recordRestore() {
+    if (editor.previous.featureLevel() >= Erasure.FEATURE_LEVEL) {
+      editor.erasures = new ErasureLog(editor.erasures.erasures(), editor.erasures.brokers(), editor.previous.loadVersion() + 1);
+    }
   }
 
   void addErasure(long tableId) {
@@ -38,19 +49,18 @@ final class ErasureEditor {
     }
     String tableName = editor.getTable(tableId).schema().name();
     erasures.add(Erasure.create(editor.nextId++, tableId, tableName, editor.entry.timeMillis()));
-    editor.erasures = new ErasureLog(List.copyOf(erasures), editor.erasures.brokers());
+    editor.erasures = editor.erasures.withErasures(erasures);
   }
 
   void advanceErasure(CatalogCommand.AdvanceErasure command) {
     editor.erasures =
-        new ErasureLog(
+        editor.erasures.withErasures(
             editor.erasures.erasures().stream()
                 .map(erasure ->
                     erasure.id() == command.erasureId() && erasure.phase() == command.phase()
                         ? confirmNodes(erasure, command.confirmedNodeIds())
                         : erasure)
-                .toList(),
-            editor.erasures.brokers());
+                .toList());
   }
 
   private Erasure confirmNodes(Erasure erasure, List<Integer> confirmedNodeIds) {
@@ -92,7 +102,7 @@ final class ErasureEditor {
     List<BrokerRecord> brokers = new ArrayList<>(editor.erasures.brokers());
     brokers.removeIf(known -> known.directoryId().equals(broker.directoryId()));
     brokers.add(broker);
-    editor.erasures = new ErasureLog(editor.erasures.erasures(), List.copyOf(brokers));
+    editor.erasures = editor.erasures.withBrokers(brokers);
   }
 
   void removeBroker(String address) {
@@ -101,6 +111,6 @@ final class ErasureEditor {
       throw SqlException.of(
           SqlState.UNDEFINED_OBJECT, "no broker is recorded with address \"%s\"", address);
     }
-    editor.erasures = new ErasureLog(editor.erasures.erasures(), List.copyOf(brokers));
+    editor.erasures = editor.erasures.withBrokers(brokers);
   }
 }

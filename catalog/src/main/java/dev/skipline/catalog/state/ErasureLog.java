@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param erasures those in progress and the latest complete ones, oldest first
  * @param brokers every broker that has run and was not removed, since its disk has a query log
+ * @param restoreVersion the load version of the latest restore of a removal's rows, or 0
  */
-public record ErasureLog(List<Erasure> erasures, List<BrokerRecord> brokers) {
-  static final ErasureLog EMPTY = new ErasureLog(List.of(), List.of());
+public record ErasureLog(List<Erasure> erasures, List<BrokerRecord> brokers, long restoreVersion) {
+  static final ErasureLog EMPTY = new ErasureLog(List.of(), List.of(), 0);
 
   /**
    * The data directory of a broker.
@@ -19,6 +20,14 @@ public record ErasureLog(List<Erasure> erasures, List<BrokerRecord> brokers) {
    * @param clearedPosition it has no trace of the erasures that were purged up to this position
    */
   public record BrokerRecord(String directoryId, String address, long clearedPosition) {}
+
+  ErasureLog withErasures(List<Erasure> changed) {
+    return new ErasureLog(List.copyOf(changed), brokers, restoreVersion);
+  }
+
+  ErasureLog withBrokers(List<BrokerRecord> changed) {
+    return new ErasureLog(erasures, List.copyOf(changed), restoreVersion);
+  }
 
   public @Nullable BrokerRecord findBroker(String directoryId) {
     return brokers.stream()

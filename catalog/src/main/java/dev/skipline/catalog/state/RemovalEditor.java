@@ -73,6 +73,7 @@ final class RemovalEditor {
    * @param retainedParts see {@link Commit#retainedParts}
    */
   void finishRestoration(Restoration restoration, List<Part> retainedParts) {
+    new ErasureEditor(editor).recordRestore();
     Removal removal = restoration.removal();
     editor.retained = editor.retained.deleteRemoval(removal);
     restoration.mixedParts().forEach(editor::releasePart);

@@ -140,11 +140,10 @@ public sealed interface SchemaChange {
   /**
    * Begins to erase every row that was removed from the table, and purges its removals.
    *
-   * @param bytesByRemoval the size of each removal before the rows were selected. If one differs, rows
-   *     may have been restored that the predicate has not seen.
+   * @param loadVersion it fails if rows were restored after this, since its predicate missed them
    */
   @Tag(135)
-  record BeginErasure(long tableId, Map<Long, Long> bytesByRemoval) implements SchemaChange {}
+  record BeginErasure(long tableId, long loadVersion) implements SchemaChange {}
 
   /** Ends an HTTP token of a user. Needs {@link RevokedTokens#FEATURE_LEVEL}. */
   @Tag(150)

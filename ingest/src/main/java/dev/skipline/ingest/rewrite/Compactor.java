@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import java.util.stream.Collectors;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
@@ -193,9 +194,25 @@ public final class Compactor {
           merges.putIfAbsent(new DayKey(tableId, first.projectionId(), first.day()), outdated);
         }
       }
+      groupErasedParts(state, tableId).forEach((key, parts) -> {
+        if (areReadable(parts, state) && !holdsAny(parts, reservedLoads)) {
+          merges.put(key, parts);
+        }
+      });
     }
     claimedDays.forEach(merges::remove);
     return merges;
+  }
+
+  /** Takes only the oldest erasure that has live parts, so that later ones cannot starve it. */
+  private static Map<DayKey, List<Part>> groupErasedParts(CatalogState state, long tableId) {
+    return state.erasures().erasures().stream()
+        .filter(erasure -> erasure.tableId() == tableId)
+        .map(erasure -> erasure.listPendingParts(state))
+        .filter(parts -> !parts.isEmpty())
+        .limit(1)
+        .flatMap(List::stream)
+        .collect(Collectors.groupingBy(part -> new DayKey(tableId, part.projectionId(), part.day())));
   }
 
   private static boolean holdsAny(List<Part> parts, Set<Long> loadNumbers) {

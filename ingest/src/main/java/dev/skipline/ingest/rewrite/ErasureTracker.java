@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes each {@link Erasure} through its phases, on the catalog leader. The {@link Purger} replaces
+ * Takes each {@link Erasure} through its phases, on the catalog leader. The {@link Compactor} replaces
  * its parts, and their files go the usual ways, by tombstone or as orphans. This class lists what
  * each storage node holds beyond the catalog's parts, and confirms the node once all of that is gone
  * and its caches are cleared. One thread calls it.

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.rewrite;
 
-import java.util.function.BooleanSupplier;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.core.error.FatalErrors;
@@ -27,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs compaction, retention, purges, erasures and abandoned backfills on the catalog leader. It keeps no durable
+ * Runs compaction, retention, erasures and abandoned backfills on the catalog leader. It keeps no durable
  * state: the catalog's parts say what is left to do, and a commit whose inputs have changed fails.
  */
 public final class RewriteScheduler implements AutoCloseable {
@@ -64,10 +63,8 @@ public final class RewriteScheduler implements AutoCloseable {
             pollTables(
                 POLL_INTERVAL, table -> OutdatedRollups.replaceRollups(catalog, table.schema())));
     startLoop("backfill", () -> pollTables(BACKFILL_CHECK_INTERVAL, this::resumeBackfills));
-    Purger purger = new Purger(catalog, client, context);
-    startLoop("purge", () -> repeatStep("A purge", purger::purgeNextDays));
     ErasureTracker erasures = new ErasureTracker(catalog, client, clearLearner);
-    startLoop("erasure", () -> repeatStep("An erasure", erasures::advanceErasures));
+    startLoop("erasure", () -> pollErasures(erasures));
   }
 
   private void startLoop(String name, Step step) {
@@ -84,15 +81,14 @@ public final class RewriteScheduler implements AutoCloseable {
             }));
   }
 
-  /** Runs {@code step}, and then pauses unless it has returned true. */
-  private static void repeatStep(String subject, BooleanSupplier step) throws InterruptedException {
+  private static void pollErasures(ErasureTracker erasures) throws InterruptedException {
     try {
-      if (step.getAsBoolean()) {
+      if (erasures.advanceErasures()) {
         return;
       }
     } catch (RuntimeException | OutOfMemoryError failure) {
       FatalErrors.exitIfFatal(failure);
-      LOGGER.warn("{} failed and will be retried: {}", subject, failure.toString());
+      LOGGER.warn("A step of an erasure failed and will be retried: {}", failure.toString());
     }
     Thread.sleep(POLL_INTERVAL);
   }
