@@ -8,6 +8,7 @@ import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
@@ -109,6 +110,11 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   @Override
   public boolean awaitRelation(String name, QueryContext context) {
     return loads.awaitRelation(name, context);
+  }
+
+  @Override
+  public long deleteRows(TableSchema table, RowDeletion deletion, QueryContext context) {
+    return loads.deleteRows(table, deletion, context);
   }
 
   @Override

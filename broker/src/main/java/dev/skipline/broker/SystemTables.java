@@ -305,6 +305,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
                     .map(OverwriteHistory.Overwrite::removedRowCount)
                     .reduce(Long::sum)
                     .orElse(null))
+        .addColumn("deleted_row_count", DataType.BIGINT, row -> row.load().countDeletedRows())
         .buildFilteredTable("loads", row -> row.table().schema(), SystemTables::streamLoads);
   }
 
@@ -422,6 +423,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
     return new TableBuilder<PartRow>()
         .addPartColumns(row -> row)
         .addColumn("row_count", DataType.BIGINT, row -> row.part().rowCount())
+        .addColumn("deleted_row_count", DataType.BIGINT, row -> row.part().getDeletedRowCount())
         .addColumn("chunk_count", DataType.INTEGER, row -> (long) row.part().chunkCount())
         .addColumn("segment_count", DataType.INTEGER, row -> (long) row.part().segments().size())
         .addColumn("load_count", DataType.INTEGER, row -> (long) row.part().loadNumbers().size())

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
 /**
@@ -46,7 +47,9 @@ public record TemporaryTables(
             .flatMap(PartSet::streamParts)
             .toList();
     Set<Long> writeIds =
-        parts.stream().map(part -> part.getId().writeId()).collect(Collectors.toSet());
+        parts.stream()
+            .flatMap(part -> Stream.of(part.getWriteId(), part.getId().writeId()))
+            .collect(Collectors.toSet());
     if (CatalogState.countBytes(parts) > MAX_BYTES || writeIds.size() > MAX_WRITE_COUNT) {
       throw createQuotaError();
     }

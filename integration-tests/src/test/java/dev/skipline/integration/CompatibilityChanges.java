@@ -10,7 +10,8 @@ import org.postgresql.PGConnection;
 
 /**
  * What archives hold since protocol version 5: schemas with views, comments, changed columns,
- * inserted rows, workload groups, and the removals of TRUNCATE, DROP COLUMN and a range overwrite.
+ * inserted and deleted rows, workload groups, and the removals of DELETE, TRUNCATE, DROP COLUMN and
+ * a range overwrite.
  */
 final class CompatibilityChanges {
   /** The schema whose changes are in the catalog's snapshot. */
@@ -34,7 +35,8 @@ final class CompatibilityChanges {
           CREATE TABLE drafts (id integer NOT NULL, sold timestamp, shop smallint, price numeric(6, 2), note text)
             WITH (time_column = 'sold', cluster_by = 'shop');
           INSERT INTO drafts VALUES (1, '2027-01-05 01:00', 10, 1.50, 'kept'), (2, '2027-01-05 13:00', 20, 2.50, 'old');
-          CREATE TABLE staged AS SELECT id FROM drafts
+          CREATE TABLE staged AS SELECT id FROM drafts UNION ALL SELECT 7;
+          DELETE FROM staged WHERE id = 7
           """);
       for (String sql :
           List.of(
@@ -66,7 +68,8 @@ final class CompatibilityChanges {
           .getCopyAPI()
           .copyIn(
               "COPY orders FROM STDIN WITH (FORMAT csv, REPLACE_START '2027-01-05 12:00', REPLACE_END '2027-01-06')",
-              new StringReader("3,2027-01-05 14:00,30,1234567890.25\n"));
+              new StringReader("3,2027-01-05 14:00,30,1234567890.25\n4,2027-01-05 15:00,30,1\n"));
+      TestCluster.executeSql(connection, "DELETE FROM orders WHERE id = 4");
     }
     cluster.waitUntilResult("SELECT count(*) FROM pg_index WHERE NOT indisvalid", "0");
     cluster.executeSql(

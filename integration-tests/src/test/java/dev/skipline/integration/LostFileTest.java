@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -130,6 +131,31 @@ class LostFileTest {
       cluster.executeSql(
           "PURGE REMOVAL " + faults.queryUncached("SELECT removal_id FROM system.missing_files"));
       assertThat(cluster.queryRows(MISSING_SQL)).isEmpty();
+      faults.waitUntilHealed();
+    }
+  }
+
+  @Test
+  void neitherDiscardNorResendRevivesDeletedRows() throws Exception {
+    try (TestCluster cluster = TestCluster.start(3, 1)) {
+      StorageFaults faults = new StorageFaults(cluster);
+      cluster.executeSql("CREATE TABLE t (v bigint, day date) WITH (time_column = 'day')");
+      String rows = generateCsv(30, row -> row + ",2026-01-0" + (1 + row % 3));
+      faults.loadRows("t", "a", rows);
+      String partId = "SELECT part_id FROM system.parts WHERE day = '2026-01-0%d'";
+      String manifest = faults.queryUncached(partId.formatted(1));
+      cluster.executeSql("DELETE FROM t WHERE v < 3");
+
+      // The part of day 1 loses its manifest, and that of day 2 its deletion vector.
+      faults.deleteAllCopies(manifest);
+      faults.deleteAllCopies(faults.queryUncached(partId.formatted(2)));
+      assertThatThrownBy(() -> faults.queryUncached(SUM_SQL)).isInstanceOf(SQLException.class);
+      assertThatThrownBy(() -> faults.loadRows("t", "a", rows))
+          .hasMessageContaining("would bring back");
+      cluster.executeSql("ALTER TABLE t DISCARD LOST FILES");
+      assertThatThrownBy(() -> faults.loadRows("t", "a", rows))
+          .hasMessageContaining("would bring back");
+      assertThat(faults.queryUncached(SUM_SQL)).isEqualTo("18|" + (135 + 153));
       faults.waitUntilHealed();
     }
   }

@@ -329,7 +329,7 @@ final class QueryParser {
     return windows;
   }
 
-  private FromItem parseFromList() {
+  FromItem parseFromList() {
     FromItem from = parseJoins();
     while (tokens.accept(",")) {
       from = new FromItem.Join(JoinKind.INNER, from, parseJoins(), null, List.of());

@@ -148,10 +148,11 @@ public final class SqlParser {
           case "deallocate" -> this::parseDeallocate;
           case "insert" -> new WriteParser(tokens, queries)::parseInsert;
           case "truncate" -> new WriteParser(tokens, queries)::parseTruncate;
-          case "update", "delete", "merge" ->
+          case "delete" -> new WriteParser(tokens, queries)::parseDelete;
+          case "update", "merge" ->
               throw SqlException.of(
                   SqlState.FEATURE_NOT_SUPPORTED,
-                  "%s is not supported; remove rows with TRUNCATE or ALTER TABLE ... DROP LOAD",
+                  "%s is not supported; use DELETE and INSERT in one transaction",
                   Ascii.toUpperCase(tokens.peekSymbol(0)));
           case "analyze",
               "call",

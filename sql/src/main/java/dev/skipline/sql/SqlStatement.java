@@ -18,6 +18,7 @@ public sealed interface SqlStatement
         SqlStatement.FetchRows,
         SqlStatement.Definition,
         SqlStatement.Insert,
+        SqlStatement.Delete,
         SqlStatement.CreateTableAs,
         SqlStatement.SessionCommand {
   record Explain(Query query, Map<String, String> options) implements SqlStatement {}
@@ -35,6 +36,15 @@ public sealed interface SqlStatement
    */
   record Insert(RelationName table, List<String> columnNames, Query query, boolean readsRelations)
       implements SqlStatement {}
+
+  record Delete(
+      RelationName table, @Nullable String alias, @Nullable FromItem using, @Nullable Node where)
+      implements SqlStatement {
+    /** Whether it has a condition, which needs the SELECT privilege. */
+    public boolean readsRows() {
+      return using != null || where != null;
+    }
+  }
 
   /**
    * CREATE TABLE AS or SELECT INTO. {@code columnNames} rename the leading outputs of the query.

@@ -49,6 +49,20 @@ record WriteParser(TokenStream tokens, QueryParser queries) {
     return tokens.accept("default") ? Node.NULL : queries.parseExpression();
   }
 
+  SqlStatement.Delete parseDelete() {
+    tokens.expect("from");
+    tokens.accept("only");
+    RelationName table = tokens.readRelationName();
+    String alias = tokens.accept("as") || tokens.isAtIdentifier() ? tokens.readIdentifier() : null;
+    FromItem using = tokens.accept("using") ? queries.parseFromList() : null;
+    if (tokens.accept("where", "current", "of")) {
+      throw SqlErrors.createUnsupportedError("WHERE CURRENT OF");
+    }
+    Node where = tokens.accept("where") ? queries.parseExpression() : null;
+    tokens.rejectKeywords("returning");
+    return new SqlStatement.Delete(table, alias, using, where);
+  }
+
   SqlStatement parseTruncate() {
     tokens.accept("table");
     List<RelationName> tables =

@@ -89,6 +89,9 @@ public final class SynopsisAggregates {
     if (call.arguments().isEmpty()) {
       return LongVector.of(part.rowCount());
     }
+    if (part.deletions() != null) {
+      return null;
+    }
     Synopses column = synopses.getColumn(getColumnId(call)).part();
     if (call.function() == AggregateFunction.COUNT) {
       long nullCount = column.getNullCount(0, part.rowCount());

@@ -318,14 +318,7 @@ public final class DistributedScan
         previousGroup = task.resultGroup();
         groups.add(new ArrayList<>());
       }
-      groups
-          .getLast()
-          .add(
-              new SegmentScan(
-                  getFile(task, UnaryOperator.identity()).id(),
-                  task.chunks(),
-                  filters.internFilter(task.filter()),
-                  task.firstRow()));
+      groups.getLast().add(task.createSegmentScan(filters.internFilter(task.filter())));
     }
     List<ReadProtocol.ArrayReference> references = arrays.listReferences(tasks);
     TaskRequest<ReadProtocol.Reply> request =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import dev.skipline.broker.dispatch.Dispatcher;
 import dev.skipline.broker.read.KeyedGrouper;
 import dev.skipline.broker.read.PartStorage;
@@ -17,10 +18,12 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.TaskRequest;
 import dev.skipline.storage.manifest.ColumnSynopses;
 import dev.skipline.storage.manifest.Manifest;
+import dev.skipline.storage.part.DeletionVector;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.worker.read.ReadProtocol;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -32,7 +35,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads parts on storage nodes. Manifests are immutable, so what is cached of them is never stale.
+ * Reads parts on storage nodes. Manifests and deletion vectors are immutable, so what is cached of
+ * them is never stale.
  */
 public final class RemotePartStorage implements PartStorage {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
@@ -46,7 +50,10 @@ public final class RemotePartStorage implements PartStorage {
   private final Router router;
   private final RemoteMerger merger;
 
-  /** Holds a {@link Manifest} for {@link #HEADER}, otherwise {@link ColumnSynopses}. */
+  /**
+   * Holds a {@link Manifest} or {@link DeletionVector} for {@link #HEADER}, otherwise {@link
+   * ColumnSynopses}.
+   */
   private final Cache<Key, Object> cache;
 
   public RemotePartStorage(Router router, RemoteMerger merger, long cacheBytes) {
@@ -60,6 +67,7 @@ public final class RemotePartStorage implements PartStorage {
                 ENTRY_OVERHEAD_BYTES
                     + switch (value) {
                       case Manifest manifest -> manifest.estimateBytes();
+                      case DeletionVector vector -> Ints.saturatedCast(vector.estimateBytes());
                       default -> ((ColumnSynopses) value).byteCount();
                     })
             .build();
@@ -123,7 +131,39 @@ public final class RemotePartStorage implements PartStorage {
         }
       }
     }
+    addDeletionVectors(parts, synopses, context);
     return Arrays.asList(synopses);
+  }
+
+  private void addDeletionVectors(List<Part> parts, PartSynopses[] synopses, QueryContext context) {
+    List<Integer> missingIndexes = new ArrayList<>();
+    for (int index = 0; index < synopses.length; index++) {
+      Part part = parts.get(index);
+      if (part.deletions() == null) {
+        continue;
+      }
+      if (cache.getIfPresent(new Key(part.getId(), HEADER)) instanceof DeletionVector vector) {
+        synopses[index] = synopses[index].withDeletionVector(vector);
+      } else {
+        missingIndexes.add(index);
+      }
+    }
+    if (missingIndexes.isEmpty()) {
+      return;
+    }
+    try (Dispatcher<Integer> dispatcher =
+        new Dispatcher<>(router, new DeletionVectorProtocol(parts), Integer.MAX_VALUE, context)) {
+      dispatcher.addTasks(missingIndexes);
+      for (var reply = dispatcher.awaitReply(); reply != null; reply = dispatcher.awaitReply()) {
+        Iterator<DeletionVector> vectors =
+            ((ReadProtocol.DeletionVectors) reply.body()).vectors().iterator();
+        for (int index : reply.tasks()) {
+          DeletionVector vector = vectors.next();
+          cache.put(new Key(parts.get(index).getId(), HEADER), vector);
+          synopses[index] = synopses[index].withDeletionVector(vector);
+        }
+      }
+    }
   }
 
   private @Nullable PartSynopses findCachedSynopses(FileId id, Set<Integer> columnIds) {
@@ -175,6 +215,27 @@ public final class RemotePartStorage implements PartStorage {
           tasks.stream().map(index -> parts.get(index).manifest().id()).toList();
       return TaskRequest.encode(
           ReadProtocol.READ_MANIFESTS, new ReadProtocol.ManifestRequest(manifests, columnIds));
+    }
+  }
+
+  /** A task is an index into {@code parts}. */
+  private record DeletionVectorProtocol(List<Part> parts) implements Dispatcher.Protocol<Integer> {
+    @Override
+    public StoredFile getFile(Integer task, UnaryOperator<Part> locator) {
+      return requireNonNull(locator.apply(parts.get(task)).deletions()).file();
+    }
+
+    @Override
+    public long getRowCount(Integer task) {
+      return 0;
+    }
+
+    @Override
+    public TaskRequest<ReadProtocol.Reply> createRequest(List<Integer> tasks) {
+      return TaskRequest.encode(
+          ReadProtocol.READ_DELETION_VECTORS,
+          new ReadProtocol.DeletionVectorRequest(
+              tasks.stream().map(index -> parts.get(index).getId()).toList()));
     }
   }
 }

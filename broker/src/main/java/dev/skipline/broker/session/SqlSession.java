@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.skipline.broker.copy.CopyFromResult;
 import dev.skipline.broker.copy.CopyToResult;
+import dev.skipline.broker.copy.DeleteExecutor;
 import dev.skipline.broker.copy.InsertExecutor;
 import dev.skipline.broker.copy.ParquetCopyResult;
 import dev.skipline.broker.definition.DefinitionExecutor;
@@ -229,7 +230,9 @@ final class SqlSession implements Session {
   private void stagePrecedingChanges(
       SqlStatement tree, List<Constant> parameters, RunningStatement statement) {
     prepareSnapshot(tree, statement);
-    if (tree instanceof SqlStatement.Definition || tree instanceof SqlStatement.CreateTableAs) {
+    if (tree instanceof SqlStatement.Definition
+        || tree instanceof SqlStatement.CreateTableAs
+        || tree instanceof SqlStatement.Delete) {
       transaction.stageChanges(statement.getContext());
     } else if (transaction.hasUnstagedLoads() && StatementQueries.mayReadTables(tree)) {
       QueryProcessor processor = createProcessor(statement);
@@ -247,7 +250,9 @@ final class SqlSession implements Session {
 
   private StatementResult startExecution(
       SqlStatement tree, List<Constant> parameters, RunningStatement statement) {
-    if (addsRows(tree) || tree instanceof SqlStatement.Definition) {
+    if (addsRows(tree)
+        || tree instanceof SqlStatement.Definition
+        || tree instanceof SqlStatement.Delete) {
       transaction.beginChange();
     }
     stagePrecedingChanges(tree, parameters, statement);
@@ -272,6 +277,12 @@ final class SqlSession implements Session {
       case SqlStatement.Insert insert ->
           finishCommand(
               new InsertExecutor(statement, processor, transaction).insertRows(insert, parameters),
+              statement);
+      case SqlStatement.Delete delete ->
+          finishCommand(
+              "DELETE "
+                  + new DeleteExecutor(delete, processor)
+                      .deleteRows(parameters, true, statement, transaction),
               statement);
       case SqlStatement.CreateTableAs create ->
           finishCommand(

@@ -2,6 +2,7 @@ package dev.skipline.broker.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.copy.DeleteExecutor;
 import dev.skipline.broker.copy.InsertExecutor;
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.planner.binder.BindContext;
@@ -16,7 +17,9 @@ final class StatementQueries {
   private StatementQueries() {}
 
   static boolean hasQuery(SqlStatement statement) {
-    return findQuery(statement) != null;
+    return statement instanceof SqlStatement.Delete delete
+        ? delete.readsRows()
+        : findQuery(statement) != null;
   }
 
   static boolean mayReadTables(SqlStatement statement) {
@@ -27,6 +30,9 @@ final class StatementQueries {
 
   static Function<BindContext, BoundQuery> createBinder(
       SqlStatement statement, QueryProcessor processor) {
+    if (statement instanceof SqlStatement.Delete delete) {
+      return new DeleteExecutor(delete, processor).createBinder();
+    }
     Query query = requireNonNull(findQuery(statement));
     return statement instanceof SqlStatement.Insert insert
         ? InsertExecutor.createBinder(insert, processor)

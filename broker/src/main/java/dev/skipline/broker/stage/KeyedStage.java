@@ -15,7 +15,6 @@ import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.planner.access.KeyedPlan;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.fragment.PlanProperties;
@@ -154,9 +153,7 @@ final class KeyedStage extends ConsumerStage {
             query.groups(),
             query.selection().conjuncts(),
             tasks.key(),
-            scans.stream()
-                .map(scan -> new SegmentScan(getFile(scan).id(), scan.chunks(), scan.filter()))
-                .toList(),
+            scans.stream().map(scan -> scan.createSegmentScan(scan.filter())).toList(),
             BucketLayout.computeStartHash(bucket, tasks.bucketCount()),
             BucketLayout.computeStartHash(bucket + 1, tasks.bucketCount()),
             RANGE_DAY_ROW_COUNT * scans.stream().map(scan -> scan.part().day()).distinct().count());

@@ -10,6 +10,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.RelationName;
@@ -226,6 +227,16 @@ public final class Transaction {
   public void stageCreation(Runnable action, long loadVersion) {
     hasMetadataChange = true;
     database.stageChanges(loadVersion, action);
+  }
+
+  /** Stages a DELETE, after {@link #stageChanges}, and returns the number of its rows. */
+  public long stageDeletion(TableSchema table, RowDeletion deletion, QueryContext context) {
+    // A later statement of the request must not commit it early.
+    hasMetadataChange = true;
+    long[] rowCount = {0};
+    database.stageChanges(
+        Long.MAX_VALUE, () -> rowCount[0] = database.deleteRows(table, deletion, context));
+    return rowCount[0];
   }
 
   /** Lets the next snapshot include the pending definition. */

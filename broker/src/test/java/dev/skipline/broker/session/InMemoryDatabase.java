@@ -25,6 +25,7 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.sort.Sorter;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
@@ -231,6 +232,11 @@ final class InMemoryDatabase implements SessionDatabase {
             .getParts(Projection.BASE_ID)
             .replaceParts(List.of(), List.of(part));
     tables.put(table.name(), new Table(table, Map.of(Projection.BASE_ID, parts)));
+  }
+
+  @Override
+  public long deleteRows(TableSchema table, RowDeletion deletion, QueryContext context) {
+    throw new UnsupportedOperationException("deleteRows");
   }
 
   @Override

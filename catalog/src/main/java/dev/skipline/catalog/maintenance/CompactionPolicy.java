@@ -2,6 +2,7 @@ package dev.skipline.catalog.maintenance;
 
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.time.Duration;
@@ -42,18 +43,27 @@ public final class CompactionPolicy {
         .filter(parts -> !parts.isEmpty());
   }
 
-  /** Like {@link #selectMerge}, or else a base part from before the last change of cluster_by. */
+  /**
+   * Like {@link #selectMerge}, or else a base part from before the last change of cluster_by, or a
+   * part with many deleted rows.
+   */
   public static List<Part> selectRewrite(
       TableSchema schema, List<Part> dayParts, Duration idleTime, Duration loadInterval) {
     List<Part> merged = selectMerge(dayParts, idleTime, loadInterval);
     long firstWriteId = schema.getHistory().firstClusteredWriteId();
-    return !merged.isEmpty() || firstWriteId == 0
+    return !merged.isEmpty()
         ? merged
         : dayParts.stream()
             .filter(part ->
-                part.projectionId() == Projection.BASE_ID && part.getId().writeId() < firstWriteId)
+                (part.projectionId() == Projection.BASE_ID && part.getWriteId() < firstWriteId)
+                    || hasManyDeletedRows(part))
             .limit(1)
             .toList();
+  }
+
+  /** Whether at least a fifth of the stored rows, and at least a chunk's worth, are hidden. */
+  private static boolean hasManyDeletedRows(Part part) {
+    return part.getDeletedRowCount() >= Math.max(ColumnChunk.MAX_ROWS, part.rowCount() / 4);
   }
 
   /**

@@ -66,7 +66,7 @@ public record BackupHolds(PSortedMap<Long, Long> endWriteIds, PSortedMap<FileId,
 
   boolean isNeeded(HeldPart held) {
     return endWriteIds.headMap(held.endBackupId).values().stream()
-        .anyMatch(endWriteId -> held.part.getId().writeId() < endWriteId);
+        .anyMatch(endWriteId -> held.part.getWriteId() < endWriteId);
   }
 
   BackupHolds putPart(HeldPart held) {

@@ -158,7 +158,7 @@ public final class BackupState {
           table
               .getParts(Projection.BASE_ID)
               .streamParts()
-              .anyMatch(part -> part.getId().writeId() < history.firstClusteredWriteId());
+              .anyMatch(part -> part.getWriteId() < history.firstClusteredWriteId());
       TableSchema schema =
           hasOldSortOrder
               ? table

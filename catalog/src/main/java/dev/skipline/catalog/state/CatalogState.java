@@ -333,15 +333,21 @@ public record CatalogState(
   /** Returns the size of one replica of {@code parts}. */
   public static long countBytes(List<Part> parts) {
     return parts.stream()
-        .mapToLong(part -> part.getSegmentBytes() + part.manifest().byteCount())
+        .mapToLong(part ->
+            part.getSegmentBytes()
+                + part.manifest().byteCount()
+                + (part.deletions() == null ? 0 : part.deletions().file().byteCount()))
         .sum();
   }
 
-  /** Returns the segments and the manifest of {@code part}. */
+  /** Returns the segments, the manifest and any deletion vector of {@code part}. */
   public static List<StoredFile> listFiles(Part part) {
     List<StoredFile> files = new ArrayList<>(part.segments().size() + 1);
     files.addAll(part.segments());
     files.add(part.manifest());
+    if (part.deletions() != null) {
+      files.add(part.deletions().file());
+    }
     return files;
   }
 }

@@ -54,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  *     position; null in the entries of earlier releases
  * @param overwrite the range whose rows it removes; {@code retainedParts} then has those of the
  *     parts that it divides
+ * @param deletion null unless it is a DELETE; {@code retainedParts} then has the deleted rows
  */
 @Tag(1)
 public record Commit(
@@ -72,8 +73,20 @@ public record Commit(
     Map<Integer, Long> rowRevisions,
     boolean discardsLostRows,
     @Nullable Long confirmedPosition,
-    @Nullable RangeOverwrite overwrite)
+    @Nullable RangeOverwrite overwrite,
+    @Nullable Deletion deletion)
     implements CatalogCommand {
+  /**
+   * The rows that a DELETE removes. Only its commit may keep files of removed parts in new ones.
+   *
+   * @param rowCountsByLoad by load number
+   * @param retainsRows whether they are restorable for the grace period
+   */
+  public record Deletion(Map<Long, Long> rowCountsByLoad, boolean retainsRows) {
+    public long countRows() {
+      return rowCountsByLoad.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
 
   /**
    * The identity of a load; see {@link LoadRecord}.
@@ -196,6 +209,7 @@ public record Commit(
         Map.of(),
         false,
         null,
+        null,
         null);
   }
 
@@ -229,6 +243,10 @@ public record Commit(
 
   public Commit withOverwrite(RangeOverwrite newOverwrite) {
     return copyWith(copy -> copy.overwrite = newOverwrite);
+  }
+
+  public Commit withDeletion(Deletion newDeletion) {
+    return copyWith(copy -> copy.deletion = newDeletion);
   }
 
   public Commit withRetainedParts(List<Part> parts) {
@@ -267,6 +285,7 @@ public record Commit(
   public List<StoredFile> listNewFiles() {
     return Stream.concat(addedParts.stream(), retainedParts.stream())
         .flatMap(part -> CatalogState.listFiles(part).stream())
+        .filter(file -> deletion == null || file.id().writeId() == writeId)
         .toList();
   }
 
@@ -296,7 +315,8 @@ public record Commit(
         copy.rowRevisions,
         copy.discardsLostRows,
         copy.confirmedPosition,
-        copy.overwrite);
+        copy.overwrite,
+        copy.deletion);
   }
 
   /** The components that a copy may change. */
@@ -313,5 +333,6 @@ public record Commit(
     boolean discardsLostRows = discardsLostRows();
     @Nullable Long confirmedPosition = confirmedPosition();
     @Nullable RangeOverwrite overwrite = overwrite();
+    @Nullable Deletion deletion = deletion();
   }
 }

@@ -82,7 +82,10 @@ final class CommitEditor {
     checkAddedFiles();
     Long removalId = commit.restoredRemovalId();
     Restoration restoration = removalId == null ? null : Restoration.of(editor.previous, removalId);
-    List<Part> added = new ArrayList<>(commit.addedParts());
+    DeletionEditor deletion =
+        commit.deletion() == null ? null : new DeletionEditor(editor, commit, removed);
+    List<Part> added =
+        new ArrayList<>(deletion == null ? commit.addedParts() : deletion.addedParts);
     Map<Integer, Set<Long>> restoredLoadsByDay = new TreeMap<>();
     if (restoration != null) {
       checkRestoration(restoration);
@@ -93,7 +96,7 @@ final class CommitEditor {
           .forEach((day, parts) -> restoredLoadsByDay.put(day, Part.collectLoadNumbers(parts)));
       restoredLoadsByDay.values().forEach(numbers -> numbers.retainAll(restoration.loadNumbers()));
     }
-    if (restoration != null && restoration.revertsOverwrite()) {
+    if (restoration != null && restoration.joinsLiveRows()) {
       // The restored base rows join other rows of their loads and days.
       checkAddedCoverage(
           removed,
@@ -110,7 +113,10 @@ final class CommitEditor {
     Set<Integer> revisedDays = new TreeSet<>(restoredLoadsByDay.keySet());
     removedLoads.forEach(load -> revisedDays.addAll(load.listDays(table)));
     boolean dividesLoads =
-        commit.retention() || commit.discardsLostRows() || commit.overwrite() != null;
+        commit.retention()
+            || commit.discardsLostRows()
+            || commit.overwrite() != null
+            || deletion != null;
     if (dividesLoads) {
       removed.forEach(part -> revisedDays.add(part.day()));
     }
@@ -130,6 +136,10 @@ final class CommitEditor {
 
     editor.putTable(changed);
     editor.incrementRowRevisions(commit.tableId(), revisedDays);
+    if (deletion != null) {
+      deletion.applyDeletion(changed);
+      return editor.loadVersion;
+    }
     commit.addedParts().forEach(editor::assignPart);
     if (commit.load() != null
         || restoration != null
@@ -144,7 +154,7 @@ final class CommitEditor {
     loads.recordOutcomes(editor.loadVersion);
     if (restoration != null) {
       overwrites.recordRevertedOverwrites(restoration);
-      if (restoration.revertsOverwrite()) {
+      if (restoration.joinsLiveRows()) {
         overwrites.revertOverwrite(restoration, removed, removedLoads);
         return editor.loadVersion;
       }
@@ -191,7 +201,7 @@ final class CommitEditor {
     // A load that was restored meanwhile revives retained parts that the commit derived again.
     checkPrecondition(
         !editor.entry.hasRulesVersion(2)
-            || restoration.revertsOverwrite()
+            || restoration.joinsLiveRows()
             || Collections.disjoint(
                 collectCoverage(restoration.restoredParts()), collectCoverage(commit.addedParts())),
         "the restorable parts of removal %d have changed",
@@ -392,7 +402,7 @@ final class CommitEditor {
     if (commit.load() != null) {
       actual.remove(commit.writeId());
     }
-    if (commit.discardsLostRows() || commit.overwrite() != null) {
+    if (commit.discardsLostRows() || commit.overwrite() != null || commit.deletion() != null) {
       checkPrecondition(
           expected.containsAll(actual),
           "day %d would hold loads %s beyond %s",

@@ -55,7 +55,7 @@ public final class CommitSplitter {
 
   private static long estimateBytes(Part part) {
     return PART_BYTES
-        + FILE_BYTES * (part.segments().size() + 1L)
+        + FILE_BYTES * (part.segments().size() + 2L)
         + (long) LOAD_NUMBER_BYTES * part.loadNumbers().size();
   }
 

@@ -197,9 +197,25 @@ final class LoadEditor {
     }
     Commit.NewLoad load = commit.load();
     if (load != null) {
+      removedLoads.forEach(replaced -> checkNoRevival(load, replaced));
       putLoad(createRecord(load, removedLoads));
     }
     editor.loads = editor.loads.minus(commit.tableId()).plus(commit.tableId(), loads);
+  }
+
+  /** Throws if {@code load} would bring back rows that were deleted from {@code replaced}. */
+  private static void checkNoRevival(Commit.NewLoad load, LoadRecord replaced) {
+    if (replaced.countDeletedRows() > 0
+        && (load.matchesDigest(replaced.digest())
+            || !Collections.disjoint(
+                LoadedFiles.collectKeys(load.files()),
+                LoadedFiles.collectKeys(replaced.files())))) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "DELETE has removed %d rows of load \"%s\", which the same content would bring back; restore those removals first, or drop the load, load the content under another load ID and repeat the DELETE",
+          replaced.countDeletedRows(),
+          replaced.loadId());
+    }
   }
 
   /** A dropped load that returns beside a live relative gets new roots for those they share. */

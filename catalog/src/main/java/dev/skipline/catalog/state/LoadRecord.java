@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *     the stray rows that it took from this load. Removals that no longer exist may have the ID 0.
  * @param files null if no input had a name, or if it was committed below {@link
  *     LoadedFiles#FEATURE_LEVEL}
- * @param overwrites null if no range overwrite concerns it
+ * @param overwrites null if no range overwrite or DELETE concerns it
  */
 public record LoadRecord(
     String loadId,
@@ -165,6 +165,11 @@ public record LoadRecord(
   /** Returns whether a range overwrite has removed some of its rows. */
   public boolean hasOverwrittenRows() {
     return !getOverwrites().removedBy().isEmpty();
+  }
+
+  /** Returns how many of its rows DELETE has removed and no restore has brought back. */
+  public long countDeletedRows() {
+    return getOverwrites().deletedRowCounts().values().stream().mapToLong(Long::longValue).sum();
   }
 
   LoadRecord withOverwrites(OverwriteHistory history) {

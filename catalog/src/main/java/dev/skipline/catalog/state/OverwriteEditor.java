@@ -174,7 +174,10 @@ final class OverwriteEditor {
     }
   }
 
-  /** Ends the removal of an overwrite, and moves the rows of {@code successors} to a new one. */
+  /**
+   * Ends the removal of an overwrite or DELETE, and moves the rows of {@code successors} to a new
+   * one.
+   */
   void revertOverwrite(Restoration restoration, List<Part> removed, List<LoadRecord> successors) {
     Set<Long> successorNumbers = new TreeSet<>();
     successors.forEach(load -> successorNumbers.add(load.loadNumber()));
@@ -218,7 +221,7 @@ final class OverwriteEditor {
             load.withOverwrites(
                 load.getOverwrites()
                     .recordRestoration(
-                        restoration.removal().loadVersion(),
+                        restoration.removal(),
                         daysByLoad.getOrDefault(load.loadNumber(), Set.of()))));
   }
 
@@ -235,7 +238,7 @@ final class OverwriteEditor {
         .anyMatch(part -> part.loadNumbers().contains(loadNumber));
   }
 
-  private static Map<Long, Set<Integer>> groupDaysByLoad(List<Part> parts) {
+  static Map<Long, Set<Integer>> groupDaysByLoad(List<Part> parts) {
     Map<Long, Set<Integer>> daysByLoad = new HashMap<>();
     for (Part part : parts) {
       part.loadNumbers()

@@ -4,27 +4,33 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The range overwrites that concern one load; see journal/range-overwrite.md. A replacement
- * inherits the overwrites of the loads that it replaces.
+ * The range overwrites and deletions that concern one load; see journal/range-overwrite.md. A
+ * replacement inherits the overwrites of the loads that it replaces.
  *
  * @param applied the overwrites whose new rows the load holds
  * @param removedBy the overwrites that have removed rows of the load, or whose range may have rows
  *     that it lacks
  * @param reverted the first versions of the overwrites, now removed, into whose range older rows of
  *     the load may have returned
- * @param emptiedDays the days in which an overwrite left the load no row
+ * @param emptiedDays the days in which an overwrite or a DELETE left the load no row
+ * @param deletedRowCounts the rows that DELETE has removed from the load, by the ID of their
+ *     removal. Removals that no longer exist may have the ID 0.
  */
 public record OverwriteHistory(
     List<Overwrite> applied,
     List<Overwrite> removedBy,
     List<Long> reverted,
-    List<Integer> emptiedDays) {
+    List<Integer> emptiedDays,
+    Map<Long, Long> deletedRowCounts) {
   static final OverwriteHistory EMPTY =
-      new OverwriteHistory(List.of(), List.of(), List.of(), List.of());
+      new OverwriteHistory(List.of(), List.of(), List.of(), List.of(), Map.of());
 
   /**
    * A committed overwrite.
@@ -40,6 +46,7 @@ public record OverwriteHistory(
     removedBy = requireNonNullElse(removedBy, List.of());
     reverted = requireNonNullElse(reverted, List.of());
     emptiedDays = requireNonNullElse(emptiedDays, List.of());
+    deletedRowCounts = requireNonNullElse(deletedRowCounts, Map.of());
   }
 
   static OverwriteHistory inheritFrom(Collection<LoadRecord> loads) {
@@ -47,7 +54,8 @@ public record OverwriteHistory(
         collectOverwrites(loads, OverwriteHistory::applied),
         collectOverwrites(loads, OverwriteHistory::removedBy),
         collectOverwrites(loads, OverwriteHistory::reverted),
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   static <T> List<T> collectOverwrites(
@@ -61,32 +69,61 @@ public record OverwriteHistory(
   /** Returns this history with {@code overwrite} in place of the {@code repeated} ones. */
   OverwriteHistory addApplied(Overwrite overwrite, List<Overwrite> repeated) {
     return new OverwriteHistory(
-        addAll(removeAll(applied, repeated), List.of(overwrite)), removedBy, reverted, emptiedDays);
+        addAll(removeAll(applied, repeated), List.of(overwrite)),
+        removedBy,
+        reverted,
+        emptiedDays,
+        deletedRowCounts);
   }
 
   OverwriteHistory removeReverted(long firstVersion) {
     return new OverwriteHistory(
-        applied, removedBy, removeAll(reverted, List.of(firstVersion)), emptiedDays);
+        applied,
+        removedBy,
+        removeAll(reverted, List.of(firstVersion)),
+        emptiedDays,
+        deletedRowCounts);
   }
 
   OverwriteHistory addReverted(List<Long> firstVersions) {
-    return new OverwriteHistory(applied, removedBy, addAll(reverted, firstVersions), emptiedDays);
+    return new OverwriteHistory(
+        applied, removedBy, addAll(reverted, firstVersions), emptiedDays, deletedRowCounts);
   }
 
   OverwriteHistory recordRemoval(Overwrite overwrite, List<Integer> days) {
     return new OverwriteHistory(
-        applied, addAll(removedBy, List.of(overwrite)), reverted, addAll(emptiedDays, days));
+        applied,
+        addAll(removedBy, List.of(overwrite)),
+        reverted,
+        addAll(emptiedDays, days),
+        deletedRowCounts);
   }
 
-  /** Records the restore of the overwrite of {@code loadVersion}, with rows of {@code days}. */
-  OverwriteHistory recordRestoration(long loadVersion, Collection<Integer> days) {
+  OverwriteHistory recordDeletion(
+      long removalId, long rowCount, List<Integer> days, Set<Long> existingRemovalIds) {
+    Map<Long, Long> rowCounts = new TreeMap<>(Map.of(removalId, rowCount));
+    deletedRowCounts.forEach(
+        (id, count) -> rowCounts.merge(existingRemovalIds.contains(id) ? id : 0, count, Long::sum));
+    return new OverwriteHistory(applied, removedBy, reverted, addAll(emptiedDays, days), rowCounts);
+  }
+
+  /**
+   * Records the restore of the {@code removal} of an overwrite or DELETE, with rows of {@code
+   * days}.
+   */
+  OverwriteHistory recordRestoration(Removal removal, Collection<Integer> days) {
+    Map<Long, Long> rowCounts = new TreeMap<>(deletedRowCounts);
+    rowCounts.remove(removal.id());
     List<Overwrite> restored =
-        removedBy.stream().filter(overwrite -> overwrite.loadVersion() == loadVersion).toList();
+        removedBy.stream()
+            .filter(overwrite -> overwrite.loadVersion() == removal.loadVersion())
+            .toList();
     return new OverwriteHistory(
         applied,
         removeAll(removedBy, restored),
         addAll(reverted, restored.stream().map(Overwrite::firstVersion).toList()),
-        removeAll(emptiedDays, days));
+        removeAll(emptiedDays, days),
+        rowCounts);
   }
 
   private static <T> List<T> addAll(List<T> list, List<T> added) {

@@ -78,7 +78,7 @@ public final class OverwriteRules {
         }
       }
     }
-    if (removal.kind() == Removal.Kind.OVERWRITE) {
+    if (removal.kind().dividesDays()) {
       checkNoExpiredDay(state, restoration);
     }
   }

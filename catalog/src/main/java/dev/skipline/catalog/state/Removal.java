@@ -37,6 +37,8 @@ public record Removal(
     RETENTION,
     @Tag(100)
     TRUNCATE,
+    @Tag(101)
+    DELETE,
     /** It has no parts: the values stay in the table, which lists the column in its history. */
     @Tag(120)
     DROP_COLUMN,
@@ -45,7 +47,12 @@ public record Removal(
 
     /** Returns whether it removes some rows of loads that stay live. */
     boolean keepsLoads() {
-      return this == RETENTION || this == OVERWRITE;
+      return this == RETENTION || dividesDays();
+    }
+
+    /** Returns whether it removes only some of the rows that a load has in a day. */
+    public boolean dividesDays() {
+      return this == OVERWRITE || this == DELETE;
     }
   }
 

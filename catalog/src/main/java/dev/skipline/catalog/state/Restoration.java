@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * How the retained parts of a removal other than a dropped table return to their table. Rows that
- * retention or an overwrite removed stay retained if their load has since been removed too.
+ * retention, an overwrite or a DELETE removed stay retained if their load has since been removed
+ * too.
  *
  * @param loadNumbers the loads whose rows return
  * @param restoredParts parts that become live as they are
@@ -71,7 +72,8 @@ public record Restoration(
         .toList();
   }
 
-  boolean revertsOverwrite() {
-    return removal.kind() == Removal.Kind.OVERWRITE;
+  /** Returns whether its rows may join live rows of the same loads and days. */
+  boolean joinsLiveRows() {
+    return removal.kind().dividesDays();
   }
 }

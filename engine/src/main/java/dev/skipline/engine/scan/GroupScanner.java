@@ -9,6 +9,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.disk.DiskAccount;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.segment.ReadPlan;
 import dev.skipline.storage.segment.Segment;
 import java.util.List;
@@ -50,15 +51,20 @@ public final class GroupScanner implements AutoCloseable {
     return context.getCancellation();
   }
 
-  /** Adds the rows that pass {@code filter}. It calls {@code beforeChunk}, which may throw. */
-  public void addSegment(Segment segment, Filter filter, Runnable beforeChunk) {
+  /**
+   * Adds the rows that pass {@code filter}, without {@code deletedRows}. It calls {@code
+   * beforeChunk}, which may throw.
+   */
+  public void addSegment(
+      Segment segment, Filter filter, @Nullable DeletedRows deletedRows, Runnable beforeChunk) {
     ChunkFilter chunkFilter = context.callBound(() -> new ChunkFilter(filter, reader));
     for (int nextChunk = 0; nextChunk < segment.getChunkCount(); ) {
       int firstChunk = nextChunk;
       nextChunk =
           context.callBound(() ->
               ReadPlan.readAllRows(
-                  segment, () -> addChunks(segment, firstChunk, chunkFilter, beforeChunk)));
+                  segment,
+                  () -> addChunks(segment, firstChunk, chunkFilter, deletedRows, beforeChunk)));
       if (requireNonNull(chunkAggregator).estimateBytes() >= maxGroupBytes) {
         flushGroups();
       }
@@ -66,7 +72,12 @@ public final class GroupScanner implements AutoCloseable {
   }
 
   /** Adds consecutive chunks as far as memory allows, and returns the index after the last. */
-  private int addChunks(Segment segment, int firstChunk, ChunkFilter filter, Runnable beforeChunk) {
+  private int addChunks(
+      Segment segment,
+      int firstChunk,
+      ChunkFilter filter,
+      @Nullable DeletedRows deletedRows,
+      Runnable beforeChunk) {
 
     if (chunkAggregator == null) {
       chunkAggregator = new ColumnwiseAggregator(output, reader, context.getMemory());
@@ -78,6 +89,7 @@ public final class GroupScanner implements AutoCloseable {
       int rowCount = reader.getRowCount();
       RowSelection selection = new RowSelection();
       selection.selectPages(filter.prunePages(ColumnChunk.getAllPages(rowCount)), rowCount);
+      selection.removeDeletedRows(deletedRows, chunk);
       filter.retainMatches(selection);
       if (!selection.isEmpty()) {
         chunkAggregator.addChunk(selection);

@@ -218,7 +218,7 @@ public final class KeyedAggregation implements AutoCloseable {
                     scan.segment(),
                     segment -> {
                       reader.beginChunk(segment, chunk.index());
-                      addChunk(keyFilter, scan.filter(), chunkAggregator);
+                      addChunk(keyFilter, scan, chunk.index(), chunkAggregator);
                       reader.endChunk(0);
                       return true;
                     }));
@@ -239,13 +239,17 @@ public final class KeyedAggregation implements AutoCloseable {
     }
 
     private void addChunk(
-        ChunkFilter keyFilter, Filter rowFilter, @Nullable ChunkAggregator chunkAggregator) {
+        ChunkFilter keyFilter,
+        SegmentScan scan,
+        int chunk,
+        @Nullable ChunkAggregator chunkAggregator) {
       Cancellation.checkCurrent();
       ChunkFilter filter =
-          filters.computeIfAbsent(rowFilter, _ -> new ChunkFilter(rowFilter, reader));
+          filters.computeIfAbsent(scan.filter(), rowFilter -> new ChunkFilter(rowFilter, reader));
       int rowCount = reader.getRowCount();
       selection.selectPages(
           filter.prunePages(keyFilter.prunePages(ColumnChunk.getAllPages(rowCount))), rowCount);
+      selection.removeDeletedRows(scan.deletedRows(), chunk);
       keyFilter.retainMatches(selection);
       filter.retainMatches(selection);
       if (selection.isEmpty()) {

@@ -8,6 +8,7 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.part.DeletedRows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -165,6 +166,13 @@ final class RowSelection {
       word++;
     }
     return word * Long.SIZE + Long.numberOfTrailingZeros(bitmap[word]);
+  }
+
+  void removeDeletedRows(@Nullable DeletedRows deletedRows, int chunk) {
+    if (deletedRows != null) {
+      deletedRows.forEachRow(chunk, row -> bitmap[row / Long.SIZE] &= ~(1L << row));
+      dropEmptyPages();
+    }
   }
 
   void removeRowsBefore(int row) {

@@ -218,6 +218,7 @@ final class ScanJob {
       forecast.narrowPages(remainingPages);
       selection.selectPages(remainingPages, reader.getRowCount());
       selection.removeRowsBefore(work.getFirstRow());
+      selection.removeDeletedRows(work.scan().deletedRows(), work.chunk());
       if (bound != null) {
         bound.retainMatches(selection);
       }

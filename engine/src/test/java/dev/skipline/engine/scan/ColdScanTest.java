@@ -234,7 +234,8 @@ class ColdScanTest {
               .submitScan(
                   List.of(
                       List.of(
-                          new SegmentScan(new FileId(1, 0), new int[] {1}, Filter.ALL, 20_000))),
+                          new SegmentScan(
+                              new FileId(1, 0), new int[] {1}, Filter.ALL, 20_000, null))),
                   new ScanOutput.Rows(
                       columns.stream().<Expression>map(Column::toReference).toList(), List.of(), 1),
                   new ScanOptions(true, 1 << 20, new MemoryBudget("test", 1 << 30, null)),

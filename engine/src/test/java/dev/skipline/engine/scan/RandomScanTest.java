@@ -177,7 +177,7 @@ class RandomScanTest extends ScanFixture {
             memory,
             partials -> partials.forEach(actual::mergePartial))) {
       for (Segment segment : segments.values()) {
-        scanner.addSegment(segment, FilterTranslator.translate(predicate), () -> {});
+        scanner.addSegment(segment, FilterTranslator.translate(predicate), null, () -> {});
       }
       scanner.flushGroups();
     }

@@ -266,7 +266,7 @@ final class LoadCommitter {
   }
 
   private Commit prepareRestoration(CatalogState state, Restoration restoration) {
-    if (restoration.removal().kind() == Removal.Kind.OVERWRITE) {
+    if (restoration.removal().kind().dividesDays()) {
       return createRewriter(state).prepareReversal(restoration);
     }
     TableSchema schema = getTable(state).schema();

@@ -27,6 +27,7 @@ import dev.skipline.ingest.worker.SplitUploader;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.Empty;
@@ -194,6 +195,13 @@ public final class LoadCoordinator {
         new LoadCommitter(catalog, job, context).removeLoads(targets);
       }
     };
+  }
+
+  /** See {@link SessionDatabase#deleteRows}. */
+  public long deleteRows(TableSchema table, RowDeletion deletion, QueryContext context) {
+    try (WriteJob job = new WriteJob(catalog, client, table.id(), false)) {
+      return new DeleteCommitter(catalog, job, deletion, context).deleteRows();
+    }
   }
 
   /** See {@link SessionDatabase#discardLostFiles}. */

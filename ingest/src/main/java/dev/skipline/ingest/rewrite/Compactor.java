@@ -243,6 +243,10 @@ public final class Compactor {
       PlacementInput.checkAcceptsFiles(lease.getState());
       try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
         List<Part> merged = plan.buildParts(job, lease.getState(), context);
+        if (holdsAny(sources, catalog.getCachedState().collectReservedLoads())) {
+          // The commit would fail a DELETE that has begun meanwhile.
+          return;
+        }
         job.commitWrite(
             Commit.of(job.getWriteId(), table.schema(), plan.getRemovedParts(), merged)
                 .withRowRevisions(lease.getState()),

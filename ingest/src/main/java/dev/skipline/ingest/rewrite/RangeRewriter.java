@@ -79,8 +79,9 @@ public record RangeRewriter(
   }
 
   /**
-   * Returns a commit that restores the rows of an overwrite and removes the loads that replaced
-   * them. Projections are derived again, since one of their parts has all rows of a load and day.
+   * Returns a commit that restores the rows of an overwrite or DELETE, and removes the loads that
+   * replaced them. Projections are derived again, since one of their parts has all rows of a load
+   * and day.
    */
   public Commit prepareReversal(Restoration restoration) {
     Table table = getTable();

@@ -192,7 +192,11 @@ public final class RewritePlan {
         continue;
       }
       plan.removeParts(List.of(part));
-      List<StoredFile> segments = part.segments().stream().filter(isLost.negate()).toList();
+      // Without its deletion vector, no row of a part is known to exist.
+      List<StoredFile> segments =
+          part.deletions() != null && isLost.test(part.deletions().file())
+              ? List.of()
+              : part.segments().stream().filter(isLost.negate()).toList();
       rewrittenLoads.addAll(part.loadNumbers());
       salvagedParts.add(
           part.withSegments(

@@ -7,6 +7,8 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.RpcServer;
+import dev.skipline.storage.part.DeletedRows;
+import dev.skipline.storage.part.DeletionVector;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
@@ -14,6 +16,7 @@ import dev.skipline.storage.segment.Segment;
 import dev.skipline.worker.store.FileStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -26,24 +29,40 @@ import java.util.Set;
 public final class PartFiles {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
+  record VisibleRows(FileId segment, DeletedRows deletedRows) {}
+
   record LoadNumbers(Set<Long> numbers) {}
 
   private static final RpcMethod<FileId, LoadNumbers> LIST_LOADS =
       new RpcMethod<>("write.listLoads", FileId.class, LoadNumbers.class).asBulk();
 
+  private static final RpcMethod<VisibleRows, LoadNumbers> LIST_VISIBLE_LOADS =
+      new RpcMethod<>("write.listVisibleLoads", VisibleRows.class, LoadNumbers.class).asBulk();
+  private static final RpcMethod<FileId, DeletionVector> READ_DELETION_VECTOR =
+      new RpcMethod<>("write.readDeletionVector", FileId.class, DeletionVector.class).asBulk();
+
   private PartFiles() {}
 
   public static void registerHandlers(RpcServer server, FileStore store) {
-    server.registerBlocking(LIST_LOADS, segmentId -> readLoadNumbers(store, segmentId));
+    server.registerBlocking(
+        LIST_LOADS, segmentId -> readLoadNumbers(store, segmentId, DeletedRows.NONE));
+    server.registerBlocking(
+        LIST_VISIBLE_LOADS, rows -> readLoadNumbers(store, rows.segment, rows.deletedRows));
+    server.registerBlocking(
+        READ_DELETION_VECTOR,
+        id -> DeletionVector.decodeFile(Files.readAllBytes(store.checkIdentity(id))));
+    RowMatcher.registerHandlers(server, store);
   }
 
-  private static LoadNumbers readLoadNumbers(FileStore store, FileId segmentId) throws IOException {
+  private static LoadNumbers readLoadNumbers(
+      FileStore store, FileId segmentId, DeletedRows deletedRows) throws IOException {
     try (Segment segment = store.openSegment(segmentId)) {
       return segment.readGuarded(() -> {
         LongOpenHashSet numbers = new LongOpenHashSet();
         for (int chunk = 0; chunk < segment.getChunkCount(); chunk++) {
-          for (long number : StoredSource.readLoadNumbers(segment, chunk)) {
-            numbers.add(number);
+          long[] values = StoredSource.readLoadNumbers(segment, chunk);
+          for (int row : deletedRows.listRemainingRows(chunk, segment.getRowCount(chunk))) {
+            numbers.add(values[row]);
           }
         }
         return new LoadNumbers(Set.copyOf(numbers));
@@ -51,16 +70,38 @@ public final class PartFiles {
     }
   }
 
+  public static DeletionVector fetchDeletionVector(
+      RpcClient client, CatalogState state, Part part) {
+    Part.Deletions deletions = part.deletions();
+    return deletions == null
+        ? DeletionVector.EMPTY
+        : callReplica(client, state, deletions.file(), READ_DELETION_VECTOR, deletions.file().id());
+  }
+
   /**
-   * Returns those of {@code candidates} that have a row in the base part {@code part}. The catalog
-   * may also name the loads of its siblings.
+   * Returns those of {@code candidates} that have a visible row in the base part {@code part}. The
+   * catalog may also name the loads of its siblings.
    */
   public static Set<Long> findLoads(
       RpcClient client, CatalogState state, Part part, Collection<Long> candidates) {
     Set<Long> found = new HashSet<>();
+    if (part.segments().isEmpty()) {
+      return found;
+    }
+    DeletionVector vector = fetchDeletionVector(client, state, part);
     for (int index = 0; index < part.segments().size() && !found.containsAll(candidates); index++) {
       StoredFile segment = part.segments().get(index);
-      found.addAll(callReplica(client, state, segment, LIST_LOADS, segment.id()).numbers);
+      DeletedRows deletedRows = vector.getRows(part, index);
+      LoadNumbers loads =
+          deletedRows.isEmpty()
+              ? callReplica(client, state, segment, LIST_LOADS, segment.id())
+              : callReplica(
+                  client,
+                  state,
+                  segment,
+                  LIST_VISIBLE_LOADS,
+                  new VisibleRows(segment.id(), deletedRows));
+      found.addAll(loads.numbers);
     }
     found.retainAll(Set.copyOf(candidates));
     return found;

@@ -68,7 +68,11 @@ final class RollupScan {
         session.getCancellation().addListener(scanner.getCancellation()::cancel);
         for (SegmentRows source : rows.segments()) {
           try (Segment segment = store.openSegment(source.file().id())) {
-            scanner.addSegment(segment, createFilter(source.loadNumbers()), session::checkOpen);
+            scanner.addSegment(
+                segment,
+                createFilter(source.loadNumbers()),
+                source.deletedRows(),
+                session::checkOpen);
           }
         }
         scanner.flushGroups();

@@ -16,6 +16,8 @@ import dev.skipline.ingest.worker.WriteProtocol.SortRequest;
 import dev.skipline.ingest.worker.WriteProtocol.SortResult;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.NodeAddress;
+import dev.skipline.storage.part.DeletedRows;
+import dev.skipline.storage.part.DeletionVector;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import java.nio.file.Path;
@@ -30,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -153,19 +156,42 @@ public final class Shuffle {
       List<Integer> projectionIds,
       CatalogState state,
       QueryContext context) {
-    for (SegmentRows rows : listSegments(part, loadNumbers)) {
+    for (SegmentRows rows : listSegments(part, loadNumbers, state)) {
       List<StorageNodeInfo> replicas = rankReplicas(rows.file(), state);
       sorts.startTask(() -> sortSegment(rows.file(), rows, projectionIds, replicas), context);
     }
   }
 
-  private List<SegmentRows> listSegments(Part part, List<Long> loadNumbers) {
+  /**
+   * Adds only {@code rows} of one {@code segment} of the base part {@code part} to the base layout.
+   */
+  public void addSelectedRows(
+      Part part, StoredFile segment, DeletedRows rows, CatalogState state, QueryContext context) {
+    DayRange days = new DayRange(part.day(), part.minTime(), part.maxTime());
+    var source =
+        new SegmentRows(part.projectionId(), segment, rows.countRows(), days, null, null, rows);
+    List<StorageNodeInfo> replicas = rankReplicas(segment, state);
+    sorts.startTask(
+        () -> sortSegment(segment, source, List.of(part.projectionId()), replicas), context);
+  }
+
+  /** Every rewrite reads its sources through this, and thus omits their deleted rows. */
+  private List<SegmentRows> listSegments(Part part, List<Long> loadNumbers, CatalogState state) {
     List<Long> filter =
         Set.copyOf(loadNumbers).containsAll(part.loadNumbers()) ? null : loadNumbers;
     DayRange days = new DayRange(part.day(), part.minTime(), part.maxTime());
     long rowCount = part.rowCount() / part.segments().size();
-    return part.segments().stream()
-        .map(segment -> new SegmentRows(part.projectionId(), segment, rowCount, days, filter))
+    DeletionVector vector = PartFiles.fetchDeletionVector(job.getClient(), state, part);
+    return IntStream.range(0, part.segments().size())
+        .mapToObj(index ->
+            new SegmentRows(
+                part.projectionId(),
+                part.segments().get(index),
+                rowCount,
+                days,
+                filter,
+                part.deletions() == null ? null : vector.getRows(part, index),
+                null))
         .toList();
   }
 
@@ -180,7 +206,7 @@ public final class Shuffle {
       CatalogState state,
       QueryContext context) {
     List<SegmentRows> segments =
-        parts.stream().flatMap(part -> listSegments(part, loadNumbers).stream()).toList();
+        parts.stream().flatMap(part -> listSegments(part, loadNumbers, state).stream()).toList();
     for (SegmentAssigner.Scan scan : assigner.assignSegments(segments, derivations.size(), state)) {
       sorts.startTask(() -> aggregateSegments(scan, derivations, state), context);
     }

@@ -112,7 +112,14 @@ final class StoredSource implements ColumnSource {
     LongSet keptLoads = loadNumbers == null ? null : new LongOpenHashSet(loadNumbers);
     int[][] rowsByChunk = new int[segment.getChunkCount()][];
     for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
-      rowsByChunk[chunk] = Vectors.createSequence(0, segment.getRowCount(chunk));
+      int rowCount = segment.getRowCount(chunk);
+      if (selection.selectedRows() != null) {
+        rowsByChunk[chunk] = selection.selectedRows().listRows(chunk);
+      } else if (selection.deletedRows() != null) {
+        rowsByChunk[chunk] = selection.deletedRows().listRemainingRows(chunk, rowCount);
+      } else {
+        rowsByChunk[chunk] = Vectors.createSequence(0, rowCount);
+      }
       if (keptLoads != null) {
         long[] loads = readLoadNumbers(segment, chunk);
         rowsByChunk[chunk] = retainRows(rowsByChunk[chunk], row -> keptLoads.contains(loads[row]));

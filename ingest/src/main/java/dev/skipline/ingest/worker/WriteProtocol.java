@@ -19,6 +19,7 @@ import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RelayRouter;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
+import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.segment.SegmentSummary;
@@ -126,6 +127,8 @@ public final class WriteProtocol {
    * @param days the day and times of the segment's part; of a base or stray part, only the rows
    *     within these times are kept
    * @param loadNumbers the loads whose rows to keep; null for all
+   * @param deletedRows the rows to omit, if any
+   * @param selectedRows the only rows to keep; null for all
    */
   @Tag(2)
   public record SegmentRows(
@@ -133,7 +136,9 @@ public final class WriteProtocol {
       StoredFile file,
       long estimatedRowCount,
       DayRange days,
-      @Nullable List<Long> loadNumbers)
+      @Nullable List<Long> loadNumbers,
+      @Nullable DeletedRows deletedRows,
+      @Nullable DeletedRows selectedRows)
       implements RowSource {}
 
   /** The groups of some rollups over segments on the node, which have one projection and day. */

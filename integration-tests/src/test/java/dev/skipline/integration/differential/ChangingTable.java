@@ -1,5 +1,7 @@
 package dev.skipline.integration.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,6 +17,8 @@ final class ChangingTable {
     LOAD,
     REPLACE_LOAD,
     DROP_LOAD,
+    DELETE,
+    DELETE_AND_RESTORE,
     ADD_COLUMN,
     CREATE_INDEX,
     CREATE_ROLLUP,
@@ -73,7 +77,7 @@ final class ChangingTable {
           case DROP_LOAD -> loadIndexes.size() > (random.drawBoolean(0.2) ? 0 : 1);
           case DROP_PROJECTION -> !dropStatements.isEmpty();
           case RECREATE_TABLE -> random.drawBoolean(0.3);
-          case ADD_COLUMN, CREATE_INDEX, CREATE_ROLLUP -> true;
+          case DELETE, DELETE_AND_RESTORE, ADD_COLUMN, CREATE_INDEX, CREATE_ROLLUP -> true;
         };
     if (!isApplicable) {
       return false;
@@ -85,6 +89,8 @@ final class ChangingTable {
         addLoad();
       }
       case DROP_LOAD -> table.removeLoad(removeRandomElement(loadIndexes));
+      case DELETE -> assertThat(session.compareStatement(generateDelete())).isTrue();
+      case DELETE_AND_RESTORE -> deleteAndRestore();
       case ADD_COLUMN -> table.addColumn();
       case CREATE_INDEX -> createProjection(queries.generateIndexDefinition());
       case CREATE_ROLLUP -> createProjection(queries.generateRollupDefinition());
@@ -95,6 +101,29 @@ final class ChangingTable {
       }
     }
     return true;
+  }
+
+  private String generateDelete() {
+    String condition =
+        "(%s) AND id %% %d = 0".formatted(queries.generatePredicate(), random.drawInt(1, 4));
+    String key = table.chooseColumn(_ -> true).name;
+    return random.chooseOne(
+        "DELETE FROM %s WHERE %s".formatted(name, condition),
+        "DELETE FROM %1$s WHERE id %% 2 = 1 AND %2$s IN (SELECT %2$s FROM %1$s WHERE %3$s)"
+            .formatted(name, key, condition));
+  }
+
+  /** Leaves the table's rows as they were, in other parts. */
+  private void deleteAndRestore() throws SQLException {
+    String removals =
+        "SELECT removal_id FROM system.removals WHERE table_name = '%s'".formatted(name);
+    List<String> earlierIds = session.queryOnSkipline(removals);
+    session.executeOnSkipline(generateDelete());
+    for (String removalId : session.queryOnSkipline(removals)) {
+      if (!earlierIds.contains(removalId)) {
+        session.executeOnSkipline("RESTORE REMOVAL " + removalId);
+      }
+    }
   }
 
   private void createTable() throws IOException, SQLException {

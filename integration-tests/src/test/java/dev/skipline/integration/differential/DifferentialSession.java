@@ -66,6 +66,10 @@ final class DifferentialSession implements AutoCloseable {
     TestCluster.executeSql(skipline.get(Mode.CACHED), sql);
   }
 
+  List<String> queryOnSkipline(String sql) throws SQLException {
+    return TestCluster.queryRows(skipline.get(Mode.CACHED), sql);
+  }
+
   void executeInEveryMode(String sql) throws SQLException {
     for (Connection connection : skipline.values()) {
       TestCluster.executeSql(connection, sql);

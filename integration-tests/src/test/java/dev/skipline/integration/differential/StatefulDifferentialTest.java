@@ -19,8 +19,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Applies random sequences of DDL, loads, replacements and removals to two tables. After each step
- * it compares new and earlier queries with PostgreSQL, with pruning and the cache on and off.
+ * Applies random sequences of DDL, loads, replacements, deletions and removals to two tables. After
+ * each step it compares new and earlier queries with PostgreSQL, with pruning and the cache on and
+ * off.
  */
 class StatefulDifferentialTest extends DifferentialTestBase {
   private static final int SEQUENCE_COUNT = 4 * SCALE;

@@ -1,9 +1,14 @@
 package dev.skipline.planner.access;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.skipline.core.filter.Filter;
+import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.Part;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chunks of one segment that survived pruning with the same residual filter.
@@ -12,6 +17,8 @@ import java.util.List;
  * @param rowCount the rows of {@code chunks}
  * @param resultGroup results of tasks with different groups are kept apart
  * @param firstRow the first row to read of the first chunk
+ * @param deletedRows the hidden rows of {@code chunks}; null if and only if the part has no
+ *     deletion vector
  */
 public record ScanTask(
     long tableId,
@@ -21,12 +28,14 @@ public record ScanTask(
     Filter filter,
     long rowCount,
     int resultGroup,
-    int firstRow) {
+    int firstRow,
+    @Nullable DeletedRows deletedRows) {
   /**
    * Sending and merging a byte of a partial aggregate costs about as much as scanning these rows.
    */
   public static final int ROWS_PER_PARTIAL_BYTE = 4;
 
+  /** Creates a task for a part without a deletion vector. */
   public ScanTask(
       long tableId,
       Part part,
@@ -35,7 +44,7 @@ public record ScanTask(
       Filter filter,
       long rowCount,
       int resultGroup) {
-    this(tableId, part, segmentIndex, chunks, filter, rowCount, resultGroup, 0);
+    this(tableId, part, segmentIndex, chunks, filter, rowCount, resultGroup, 0, null);
   }
 
   /** Returns the task for some of these chunks, from {@code startRow} of the first of them. */
@@ -48,7 +57,21 @@ public record ScanTask(
         filter,
         rowCount * selected.length / Math.max(1, chunks.length),
         resultGroup,
-        startRow);
+        startRow,
+        deletedRows);
+  }
+
+  /** Returns the request for this task, with {@code sharedFilter} in place of its equal filter. */
+  public SegmentScan createSegmentScan(Filter sharedFilter) {
+    checkState(
+        deletedRows != null || part.deletions() == null,
+        "the task lacks the deleted rows of its part");
+    return new SegmentScan(
+        part.segments().get(segmentIndex).id(),
+        chunks,
+        sharedFilter,
+        firstRow,
+        deletedRows == null || deletedRows.isEmpty() ? null : deletedRows);
   }
 
   /** Returns the result group of each partial in the reply to a request for {@code tasks}. */

@@ -1,11 +1,13 @@
 package dev.skipline.planner.access;
 
+import com.google.common.primitives.Ints;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.manifest.Manifest;
 import dev.skipline.storage.part.BucketLayout;
+import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import dev.skipline.storage.synopsis.Pruner;
@@ -124,7 +126,8 @@ final class SegmentPruner {
                     (long) keyCount * ColumnChunk.PAGE_ROWS,
                     (long) chunks.length * manifest.getRowCount(first + chunks[0])),
                 resultGroup,
-                0));
+                0,
+                selectDeletedRows(part, synopses, segment, chunks)));
         return;
       }
       groups = Pruner.pruneCandidates(filter, chunkColumns, first, candidateChunks);
@@ -133,9 +136,15 @@ final class SegmentPruner {
     }
     for (Pruner.Group candidates : groups) {
       for (Pruner.Group chunks : resolver.resolveChunks(candidates, chunkColumns, first)) {
+        DeletedRows deletedRows = selectDeletedRows(part, synopses, segment, chunks.units());
         long rowCount = 0;
         for (int chunk : chunks.units()) {
-          rowCount += manifest.getRowCount(first + chunk);
+          rowCount +=
+              manifest.getRowCount(first + chunk)
+                  - (deletedRows == null ? 0 : deletedRows.countRows(chunk));
+        }
+        if (rowCount == 0) {
+          continue;
         }
         if (keyCount > 0
             && chunks.units().length <= 2L * keyCount
@@ -152,9 +161,20 @@ final class SegmentPruner {
                 chunks.residual(),
                 rowCount,
                 resultGroup,
-                0));
+                0,
+                deletedRows));
       }
     }
+  }
+
+  private static @Nullable DeletedRows selectDeletedRows(
+      Part part, PartSynopses synopses, int segment, int[] chunks) {
+    return part.deletions() == null
+        ? null
+        : synopses
+            .deletionVector()
+            .getRows(part, segment)
+            .selectChunks(Ints.min(chunks), Ints.max(chunks));
   }
 
   /** Returns the tasks, and adds the pruning figures to {@code statistics}. */

@@ -3,7 +3,9 @@ package dev.skipline.planner.binder;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.sql.Node;
@@ -13,8 +15,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Binds the queries whose rows a statement stores. */
+/** Binds the queries whose rows a statement stores or deletes. */
 public final class AssignmentBinder {
   private AssignmentBinder() {}
 
@@ -48,6 +51,28 @@ public final class AssignmentBinder {
     List<Expression> values =
         coerceValues(QueryBinder.listOutputValues(source), targets, needsAllTargets, context);
     return nameOutputs(context.plans.createProject(source.plan(), values), targets);
+  }
+
+  /**
+   * Returns the WHERE clause of {@code query}, a SELECT from one table, over that table's column
+   * IDs; null if it needs more than a row's own values.
+   */
+  public static @Nullable Expression bindRowPredicate(Query query, BindContext context) {
+    Plan plan = context.bindQuery(query).plan();
+    while (plan instanceof Plan.Project project) {
+      plan = project.input();
+    }
+    if (!(plan instanceof Plan.Selection(Plan.Scan scan, List<Expression> conjuncts))
+        || context.hasVolatileCall()
+        || !conjuncts.stream().allMatch(RollupBinder::dependsOnRowAlone)) {
+      return null;
+    }
+    return Expressions.rewrite(
+        Expressions.combineConjuncts(conjuncts),
+        node ->
+            node instanceof Expression.ColumnReference(int id, DataType type)
+                ? new Expression.ColumnReference(id - scan.idOffset(), type)
+                : null);
   }
 
   private static BoundQuery nameOutputs(Plan plan, List<Column> targets) {

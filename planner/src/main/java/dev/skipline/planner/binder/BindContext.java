@@ -344,4 +344,9 @@ public final class BindContext {
         ? factory.createCast(expression, DataType.TEXT)
         : expression;
   }
+
+  /** Whether this pass has bound a call that differs from row to row by chance. */
+  public boolean hasVolatileCall() {
+    return getVolatileCount() > 0;
+  }
 }

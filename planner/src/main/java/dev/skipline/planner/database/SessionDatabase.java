@@ -50,6 +50,9 @@ public interface SessionDatabase extends Database {
    */
   TableLoad beginLoad(TableSchema table, @Nullable String loadId, List<String> replacedLoadIds);
 
+  /** Removes rows as one change, and returns their number. */
+  long deleteRows(TableSchema table, RowDeletion deletion, QueryContext context);
+
   /** Returns the action that removes, as a new version, the load that has {@code loadId} now. */
   Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId);
 

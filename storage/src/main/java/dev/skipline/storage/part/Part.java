@@ -15,9 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param minTime the least value of the table's time column among the base rows that the part
  *     represents, in that column's unit; unspecified for {@link #NO_DAY}
  * @param maxTime the greatest such value
+ * @param rowCount without the rows that its deletion vector hides
  * @param loadNumbers the loads whose rows it represents, ascending
  * @param manifest the synopses of the segments and their chunks
  * @param buckets null unless it is a part of an index, and for those of releases without buckets
+ * @param deletions null unless some of its rows are hidden. Its times and synopses then still bound
+ *     the others, but need not be exact.
  */
 public record Part(
     int projectionId,
@@ -29,7 +32,23 @@ public record Part(
     List<Long> loadNumbers,
     StoredFile manifest,
     List<StoredFile> segments,
-    @Nullable BucketLayout buckets) {
+    @Nullable BucketLayout buckets,
+    @Nullable Deletions deletions) {
+  /**
+   * A part's {@link DeletionVector}.
+   *
+   * @param rowCount the rows that it hides
+   * @param firstWriteId the write that hid the first of them
+   * @param segmentIndexes null except in {@linkplain #withSegments a subset}, where it has the
+   *     index in the vector of each segment
+   */
+  public record Deletions(
+      StoredFile file, long rowCount, long firstWriteId, @Nullable List<Integer> segmentIndexes) {
+    /** Returns the index in the vector of the part's segment with index {@code segment}. */
+    int getVectorIndex(int segment) {
+      return segmentIndexes == null ? segment : segmentIndexes.get(segment);
+    }
+  }
 
   /** The day of rows whose time is NULL, and of all rows of a table without a time column. */
   public static final int NO_DAY = Integer.MIN_VALUE;
@@ -44,7 +63,33 @@ public record Part(
     segments = PackedFileList.copyOf(segments);
   }
 
-  /** Creates a part without buckets. */
+  /** Creates a part without a deletion vector. */
+  public Part(
+      int projectionId,
+      int day,
+      long minTime,
+      long maxTime,
+      long rowCount,
+      int chunkCount,
+      List<Long> loadNumbers,
+      StoredFile manifest,
+      List<StoredFile> segments,
+      @Nullable BucketLayout buckets) {
+    this(
+        projectionId,
+        day,
+        minTime,
+        maxTime,
+        rowCount,
+        chunkCount,
+        loadNumbers,
+        manifest,
+        segments,
+        buckets,
+        null);
+  }
+
+  /** Creates a part without buckets or a deletion vector. */
   public Part(
       int projectionId,
       int day,
@@ -100,7 +145,8 @@ public record Part(
         loadNumbers,
         manifest,
         segments,
-        buckets);
+        buckets,
+        deletions);
   }
 
   /** Returns a new set of the loads that {@code parts} represent. */
@@ -119,11 +165,68 @@ public record Part(
 
   public Part withProjectionId(int id) {
     return new Part(
-        id, day, minTime, maxTime, rowCount, chunkCount, loadNumbers, manifest, segments, buckets);
+        id,
+        day,
+        minTime,
+        maxTime,
+        rowCount,
+        chunkCount,
+        loadNumbers,
+        manifest,
+        segments,
+        buckets,
+        deletions);
   }
 
+  /** Returns an ID that stands for the part's visible rows. */
   public FileId getId() {
-    return manifest.id();
+    return deletions == null ? manifest.id() : deletions.file.id();
+  }
+
+  /** Returns the write that sorted its rows, which a deletion vector does not change. */
+  public long getWriteId() {
+    return manifest.id().writeId();
+  }
+
+  /** Returns this part without {@code addedCount} more rows, which {@code vectorFile} hides too. */
+  public Part hideRows(StoredFile vectorFile, long addedCount) {
+    long writeId = vectorFile.id().writeId();
+    return new Part(
+        projectionId,
+        day,
+        minTime,
+        maxTime,
+        rowCount - addedCount,
+        chunkCount,
+        loadNumbers,
+        manifest,
+        segments,
+        buckets,
+        new Deletions(
+            vectorFile,
+            getDeletedRowCount() + addedCount,
+            deletions == null ? writeId : Math.min(deletions.firstWriteId, writeId),
+            null));
+  }
+
+  public long getDeletedRowCount() {
+    return deletions == null ? 0 : deletions.rowCount;
+  }
+
+  /** Returns this part without naming {@code emptyLoads}, of which it has no visible row. */
+  public Part withoutLoads(Set<Long> emptyLoads) {
+    return new Part(
+        projectionId,
+        day,
+        minTime,
+        maxTime,
+        rowCount,
+        chunkCount,
+        loadNumbers.stream().filter(load -> !emptyLoads.contains(load)).toList(),
+        manifest,
+        segments,
+        buckets,
+        deletions);
   }
 
   /** Returns this part with each of its files as {@code mapper} gives it. */
@@ -138,7 +241,14 @@ public record Part(
         loadNumbers,
         mapper.apply(manifest),
         segments.stream().map(mapper).toList(),
-        buckets);
+        buckets,
+        deletions == null
+            ? null
+            : new Deletions(
+                mapper.apply(deletions.file),
+                deletions.rowCount,
+                deletions.firstWriteId,
+                deletions.segmentIndexes));
   }
 
   /**
@@ -157,7 +267,14 @@ public record Part(
         subsetLoadNumbers,
         manifest,
         subset,
-        null);
+        null,
+        deletions == null
+            ? null
+            : new Deletions(
+                deletions.file,
+                deletions.rowCount,
+                deletions.firstWriteId,
+                subset.stream().map(segments::indexOf).map(deletions::getVectorIndex).toList()));
   }
 
   public long getSegmentBytes() {

@@ -10,6 +10,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.storage.manifest.Manifest;
+import dev.skipline.storage.part.DeletionVector;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.segment.Segment;
 import dev.skipline.worker.read.ReadProtocol.Body;
@@ -17,6 +18,7 @@ import dev.skipline.worker.store.FileStore;
 import dev.skipline.worker.store.Scrubber;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -140,6 +142,20 @@ final class LocalReader implements AutoCloseable {
       }
     }
     return new ReadProtocol.Manifests(manifests);
+  }
+
+  Body readDeletionVectors(ReadProtocol.DeletionVectorRequest request) {
+    List<DeletionVector> vectors = new ArrayList<>();
+    for (FileId id : request.files()) {
+      try {
+        Cancellation.checkCurrent();
+        TaskMemory.chargeBytes(COPY_COUNT * store.getFile(id).byteCount());
+        vectors.add(DeletionVector.decodeFile(Files.readAllBytes(store.checkIdentity(id))));
+      } catch (IOException | SqlException failure) {
+        return reportFileError(id, SqlException.from(failure));
+      }
+    }
+    return new ReadProtocol.DeletionVectors(vectors);
   }
 
   /** Throws {@code error} unless the file has caused it. */

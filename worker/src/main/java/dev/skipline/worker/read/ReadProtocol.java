@@ -13,6 +13,7 @@ import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcMethod;
+import dev.skipline.storage.part.DeletionVector;
 import dev.skipline.storage.part.FileId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -29,6 +30,8 @@ public final class ReadProtocol {
       new RpcMethod<>("read.scan", ScanRequest.class, Reply.class);
   public static final RpcMethod<ManifestRequest, Reply> READ_MANIFESTS =
       new RpcMethod<>("read.manifests", ManifestRequest.class, Reply.class);
+  public static final RpcMethod<DeletionVectorRequest, Reply> READ_DELETION_VECTORS =
+      new RpcMethod<>("read.deletionVectors", DeletionVectorRequest.class, Reply.class);
   public static final RpcMethod<Empty, NodeLoad> GET_LOAD =
       new RpcMethod<>("read.load", Empty.class, NodeLoad.class);
   public static final RpcMethod<UUID, Reply> FETCH_RESULT =
@@ -133,6 +136,8 @@ public final class ReadProtocol {
 
   public record ManifestRequest(List<FileId> manifests, Set<Integer> columnIds) {}
 
+  public record DeletionVectorRequest(List<FileId> files) {}
+
   public record Renewal(boolean isRetained) {}
 
   /**
@@ -236,6 +241,10 @@ public final class ReadProtocol {
   /** One entry per requested manifest, in request order. */
   @Tag(2)
   public record Manifests(List<ManifestBlocks> manifests) implements Body {}
+
+  /** One entry per requested file, in request order. */
+  @Tag(100)
+  public record DeletionVectors(List<DeletionVector> vectors) implements Body {}
 
   /** Verified bytes of a manifest; a column that the part lacks has no entry. */
   public record ManifestBlocks(byte[] header, Map<Integer, byte[]> columns) {}

@@ -92,6 +92,9 @@ public final class ReadService implements AutoCloseable {
         ReadProtocol.READ_MANIFESTS,
         (request, task) -> runTask(task, () -> files.readManifests(request)));
     server.registerTask(
+        ReadProtocol.READ_DELETION_VECTORS,
+        (request, task) -> runTask(task, () -> files.readDeletionVectors(request)));
+    server.registerTask(
         ExchangeProtocol.RUN_FRAGMENT,
         (request, task) -> runTask(task, () -> runFragment(request, task)));
     server.registerTask(

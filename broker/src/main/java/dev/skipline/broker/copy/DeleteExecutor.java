@@ -1,0 +1,201 @@
+package dev.skipline.broker.copy;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skipline.broker.query.QueryProcessor;
+import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.broker.transaction.Transaction;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.plan.JoinKind;
+import dev.skipline.planner.binder.AssignmentBinder;
+import dev.skipline.planner.binder.BindContext;
+import dev.skipline.planner.binder.BoundQuery;
+import dev.skipline.planner.binder.Parameters;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.RowDeletion;
+import dev.skipline.planner.database.RowSelector;
+import dev.skipline.sql.ColumnNames;
+import dev.skipline.sql.FromItem;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.QueryBody;
+import dev.skipline.sql.SqlStatement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs DELETE, as a staged change of its transaction.
+ *
+ * <p>Storage nodes evaluate the conjuncts of WHERE that depend on a row alone. If there are others,
+ * an ordinary query finds the matching rows, and their values in the columns that those conjuncts
+ * name become the keys of a {@link RowSelector}.
+ */
+public final class DeleteExecutor {
+  private final SqlStatement.Delete delete;
+  private final QueryProcessor processor;
+  private final TableSchema table;
+  private final FromItem target;
+
+  public DeleteExecutor(SqlStatement.Delete delete, QueryProcessor processor) {
+    this.delete = delete;
+    this.processor = processor;
+    table = processor.getTable(delete.table());
+    FromItem named = new FromItem.Named(delete.table());
+    target =
+        delete.alias() == null ? named : new FromItem.Aliased(named, delete.alias(), List.of());
+  }
+
+  /** Returns the function that checks the statement's names, types and SELECT privileges. */
+  public Function<BindContext, BoundQuery> createBinder() {
+    FromItem using = delete.using();
+    FromItem from =
+        using == null ? target : new FromItem.Join(JoinKind.INNER, target, using, null, List.of());
+    return pass -> pass.bindQuery(createQuery(List.of(Node.NULL), from, delete.where()));
+  }
+
+  /** Binds the stored values of {@code keyColumns}, once for each matching row. */
+  private BoundQuery bindKeys(List<Column> keyColumns, BindContext pass) {
+    FromItem using = delete.using();
+    Node condition =
+        using == null
+            ? delete.where()
+            : new Node.Subquery(
+                Node.SubqueryKind.EXISTS, createQuery(List.of(Node.NULL), using, delete.where()));
+    if (keyColumns.isEmpty()) {
+      return pass.bindQuery(createQuery(List.of(Node.ofString("")), target, condition));
+    }
+    String qualifier = requireNonNullElse(delete.alias(), delete.table().name());
+    List<Node> keys =
+        keyColumns.stream()
+            .<Node>map(column -> new Node.ColumnName(qualifier, column.name()))
+            .toList();
+    return AssignmentBinder.bindRows(createQuery(keys, target, condition), keyColumns, true, pass);
+  }
+
+  private static Query createQuery(List<Node> values, FromItem from, @Nullable Node where) {
+    List<QueryBody.SelectItem> items =
+        values.stream().map(value -> new QueryBody.SelectItem(value, null)).toList();
+    return new Query(
+        List.of(),
+        new QueryBody.Select(false, List.of(), items, from, where, null, null, Map.of()),
+        List.of(),
+        null,
+        null);
+  }
+
+  /**
+   * Stages the deletion, and returns the number of its rows.
+   *
+   * @param retainsRows whether they are restorable for the grace period
+   */
+  public long deleteRows(
+      List<Constant> parameters,
+      boolean retainsRows,
+      RunningStatement statement,
+      Transaction transaction) {
+    if (processor.getSnapshot().getFeatureLevel() < RowDeletion.FEATURE_LEVEL) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "DELETE needs `skipline admin finalize-upgrade`");
+    }
+    transaction.checkLoadable(table);
+    QueryContext context = statement.getContext();
+    context.addAuthorization(
+        statement.authorizeRequirements(
+            List.of(Requirement.of(Securable.ofTable(table), ObjectPrivilege.DELETE))));
+    if (delete.readsRows()) {
+      var _ = processor.checkQuery(createBinder(), parameters);
+    }
+    List<Expression> rowConditions = new ArrayList<>();
+    Set<String> keyNames = new HashSet<>();
+    boolean needsKeys = delete.using() != null;
+    for (Node conjunct : splitConjuncts(delete.where())) {
+      ColumnNames names = ColumnNames.collectNames(conjunct);
+      BindContext pass = new BindContext(processor, Parameters.ofValues(parameters));
+      Expression condition = bindRowCondition(conjunct, pass);
+      if (condition != null && !names.hasSubquery()) {
+        rowConditions.add(condition);
+      } else {
+        needsKeys = true;
+        keyNames.addAll(pass.hasVolatileCall() ? Set.of(ColumnNames.ALL) : names.getNames());
+      }
+    }
+    Expression predicate = Expressions.combineConjuncts(rowConditions);
+    List<Column> keyColumns =
+        table.columns().stream()
+            .filter(
+                column -> keyNames.contains(column.name()) || keyNames.contains(ColumnNames.ALL))
+            .toList();
+    try (MatchedKeys keys = new MatchedKeys(keyColumns, context.getMemory())) {
+      RowDeletion deletion;
+      if (needsKeys) {
+        readKeys(
+            processor.planQuery(pass -> bindKeys(keyColumns, pass), parameters), keys, context);
+        if (keys.getRowCount() == 0) {
+          return 0;
+        }
+        deletion =
+            new RowDeletion(
+                keys.createSelector(predicate, processor.getFactory()),
+                new RowDeletion.Matches(
+                    keys.getRowCount(), processor.getSnapshot().getLoadVersion()),
+                retainsRows);
+      } else {
+        deletion =
+            new RowDeletion(
+                RowSelector.ofFilter(FilterTranslator.translate(predicate)), null, retainsRows);
+      }
+      long rowCount = transaction.stageDeletion(table, deletion, context);
+      statement.addRows(rowCount);
+      return rowCount;
+    }
+  }
+
+  private static List<Node> splitConjuncts(@Nullable Node condition) {
+    return condition instanceof Node.Operation(String name, var operands) && name.equals("and")
+        ? operands.stream().flatMap(operand -> splitConjuncts(operand).stream()).toList()
+        : Stream.ofNullable(condition).toList();
+  }
+
+  private @Nullable Expression bindRowCondition(Node conjunct, BindContext pass) {
+    try {
+      return AssignmentBinder.bindRowPredicate(
+          createQuery(List.of(Node.NULL), target, conjunct), pass);
+    } catch (SqlException failure) {
+      // It names a joined table or needs a subquery's result; the query raises any real error.
+      if (failure.getState() == SqlState.UNDEFINED_COLUMN
+          || failure.getState() == SqlState.UNDEFINED_TABLE
+          || BindContext.mayNeedConstant(failure)) {
+        return null;
+      }
+      throw failure;
+    }
+  }
+
+  private static void readKeys(
+      QueryProcessor.PlannedQuery query, MatchedKeys keys, QueryContext context) {
+    try (BatchCursor rows = query.openCursor()) {
+      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+        context.checkCancellation();
+        keys.addRows(batch);
+      }
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package dev.skipline.ingest.worker;
+
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.engine.scan.RowFinder;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.RowSelector;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
+import dev.skipline.rpc.RpcServer;
+import dev.skipline.storage.manifest.Manifest;
+import dev.skipline.storage.part.DeletedRows;
+import dev.skipline.storage.part.DeletionVector;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.segment.Segment;
+import dev.skipline.storage.synopsis.Pruner;
+import dev.skipline.storage.synopsis.Synopses;
+import dev.skipline.worker.store.FileStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the visible rows that a selector chooses, on the storage nodes that hold them. The caller
+ * must hold a lease on the state.
+ */
+public final class RowMatcher {
+  private static final int TASKS_PER_NODE = 2;
+  private static final long MAX_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  /** The values that one search returns. */
+  private static final long MAX_VALUE_BYTES = 8 << 20;
+
+  record PruneRequest(FileId manifest, Filter filter) {}
+
+  /** By segment index, the chunks that may match. */
+  record Candidates(Map<Integer, int[]> chunksBySegment) {}
+
+  /**
+   * The search of one segment.
+   *
+   * @param chunks null for all
+   * @param columns those whose values to return
+   */
+  public record MatchRequest(
+      FileId segment,
+      int @Nullable [] chunks,
+      DeletedRows deletedRows,
+      RowSelector selector,
+      List<Column> columns) {}
+
+  /**
+   * The selected rows of a segment.
+   *
+   * @param rowCountsByLoad by load number
+   * @param values the requested columns of the rows, in order; null if they are too large
+   */
+  public record Matches(
+      DeletedRows rows, Map<Long, Long> rowCountsByLoad, @Nullable List<Batch> values) {}
+
+  private static final RpcMethod<PruneRequest, Candidates> PRUNE =
+      new RpcMethod<>("write.prune", PruneRequest.class, Candidates.class).asBulk();
+  private static final RpcMethod<MatchRequest, Matches> MATCH =
+      new RpcMethod<>("write.match", MatchRequest.class, Matches.class).asBulk();
+
+  private final RpcClient client;
+  private final CatalogState state;
+  private final QueryContext context;
+
+  public RowMatcher(RpcClient client, CatalogState state, QueryContext context) {
+    this.client = client;
+    this.state = state;
+    this.context = context;
+  }
+
+  /** Returns the searches of those segments of {@code part} that its manifest does not rule out. */
+  public Map<StoredFile, MatchRequest> planSearch(
+      Part part, DeletionVector vector, RowSelector selector, List<Column> columns) {
+    Map<StoredFile, MatchRequest> requests = new HashMap<>();
+    PartFiles.callReplica(
+            client,
+            state,
+            part.manifest(),
+            PRUNE,
+            new PruneRequest(part.manifest().id(), selector.filter()))
+        .chunksBySegment
+        .forEach((index, chunks) -> {
+          StoredFile segment = part.segments().get(index);
+          requests.put(
+              segment,
+              new MatchRequest(
+                  segment.id(), chunks, vector.getRows(part, index), selector, columns));
+        });
+    return requests;
+  }
+
+  /** Returns the segments that have selected rows. */
+  public Map<FileId, Matches> findMatches(Map<StoredFile, MatchRequest> requests) {
+    Map<FileId, Matches> matchesBySegment = new ConcurrentHashMap<>();
+    AtomicLong valueBytes = new AtomicLong();
+    TaskGroup tasks = new TaskGroup(TASKS_PER_NODE * Math.max(1, state.nodes().size()));
+    requests.forEach((segment, request) ->
+        tasks.startTask(
+            () -> {
+              Matches matches = PartFiles.callReplica(client, state, segment, MATCH, request);
+              if (matches.values != null
+                  && valueBytes.addAndGet(Batch.sumBytes(matches.values)) > MAX_VALUE_BYTES) {
+                matches = new Matches(matches.rows, matches.rowCountsByLoad, null);
+              }
+              if (!matches.rows.isEmpty()) {
+                matchesBySegment.put(segment.id(), matches);
+              }
+            },
+            context));
+    tasks.awaitTasks(context);
+    return matchesBySegment;
+  }
+
+  static void registerHandlers(RpcServer server, FileStore store) {
+    server.registerBlocking(
+        PRUNE,
+        request ->
+            pruneChunks(Files.readAllBytes(store.checkIdentity(request.manifest)), request.filter));
+    server.registerBlocking(
+        MATCH,
+        request -> {
+          try (Segment segment = store.openSegment(request.segment);
+              MemoryBudget memory = new MemoryBudget("deletion", MAX_MEMORY_BYTES, null);
+              RowFinder finder = new RowFinder(request.selector.filter(), memory)) {
+            return segment.readGuarded(() -> matchRows(segment, finder, request));
+          }
+        });
+  }
+
+  private static Candidates pruneChunks(byte[] file, Filter filter) {
+    Manifest manifest = Manifest.readHeader(file);
+    Map<Integer, Synopses> columns = new HashMap<>();
+    Map<Integer, int[]> chunksBySegment = new HashMap<>();
+    for (int segment = 0; segment < manifest.getSegmentCount(); segment++) {
+      int[] chunks =
+          Pruner.pruneUnits(
+                  filter,
+                  id -> columns.computeIfAbsent(id, _ -> manifest.readColumn(id, file).chunks()),
+                  manifest.getFirstChunk(segment),
+                  manifest.getFirstChunk(segment + 1))
+              .stream()
+              .flatMapToInt(group -> Arrays.stream(group.units()))
+              .sorted()
+              .toArray();
+      if (chunks.length > 0) {
+        chunksBySegment.put(segment, chunks);
+      }
+    }
+    return new Candidates(chunksBySegment);
+  }
+
+  private static Matches matchRows(Segment segment, RowFinder finder, MatchRequest request) {
+    IntArrayList positions = new IntArrayList();
+    Long2LongOpenHashMap rowCountsByLoad = new Long2LongOpenHashMap();
+    List<Batch> values = new ArrayList<>();
+    long valueBytes = 0;
+    for (int chunk :
+        request.chunks != null
+            ? request.chunks
+            : IntStream.range(0, segment.getChunkCount()).toArray()) {
+      int[] candidates = finder.findRows(segment, chunk, request.deletedRows);
+      int[] rows =
+          request.selector.selectRows(
+              candidates, columns -> readRows(segment, chunk, candidates, columns));
+      if (rows.length == 0) {
+        continue;
+      }
+      long[] numbers =
+          ((LongVector) readRows(segment, chunk, rows, List.of(Column.LOAD_NUMBER)).getColumn(0))
+              .values();
+      for (int index = 0; index < rows.length; index++) {
+        positions.add(DeletedRows.computePosition(chunk, rows[index]));
+        rowCountsByLoad.addTo(numbers[index], 1);
+      }
+      if (valueBytes <= MAX_VALUE_BYTES) {
+        values.add(readRows(segment, chunk, rows, request.columns));
+        valueBytes += values.getLast().estimateCopyBytes(0, rows.length);
+      }
+    }
+    return new Matches(
+        DeletedRows.ofPositions(positions.toIntArray()),
+        Map.copyOf(rowCountsByLoad),
+        valueBytes <= MAX_VALUE_BYTES ? values : null);
+  }
+
+  private static Batch readRows(Segment segment, int chunk, int[] rows, List<Column> columns) {
+    return new Batch(
+        rows.length,
+        columns.stream()
+            .map(column ->
+                segment.openColumn(chunk, column.id(), column.type()).readVector(rows, rows.length))
+            .toList());
+  }
+}
