@@ -82,7 +82,7 @@ public final class BackupJob {
             PartSets.countBaseRows(parts),
             files.size(),
             files.values().stream().mapToLong(StoredFile::byteCount).sum(),
- state.erasures().getCleanLoadVersion(state.loadVersion()));
+            state.erasures().getCleanLoadVersion(state.loadVersion()));
   }
 
   /** Backs up a version that includes every commit acknowledged before this call. */

@@ -77,7 +77,11 @@ public final class BackupRepository {
   public record Listing(String name, State state, @Nullable BackupSummary summary) {
     /** Whether this backup or another of {@code backups} shows that it may hold erased rows. */
     public boolean holdsErasedRows(List<Listing> backups) {
-      return summary != null && backups.stream().anyMatch(other -> other.summary != null && summary.loadVersion() < other.summary.cleanLoadVersion());
+      return summary != null
+          && backups.stream()
+              .anyMatch(other ->
+                  other.summary != null
+                      && summary.loadVersion() < other.summary.cleanLoadVersion());
     }
   }
 

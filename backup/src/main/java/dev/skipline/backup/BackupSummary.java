@@ -18,4 +18,4 @@ public record BackupSummary(
     long rowCount,
     int fileCount,
     long byteCount,
- long cleanLoadVersion) {}
+    long cleanLoadVersion) {}

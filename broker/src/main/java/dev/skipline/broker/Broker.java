@@ -1,11 +1,11 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.session.SessionManager;
 import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.session.BrokerPeers;
+import dev.skipline.broker.session.SessionManager;
 import dev.skipline.broker.stage.GroupExchange;
 import dev.skipline.broker.table.SuspendedProjections;
 import dev.skipline.broker.topgroups.TopGroupsHistory;

@@ -75,8 +75,17 @@ final class CompatibilityChanges {
     cluster.executeSql(
         "CREATE WORKLOAD GROUP %s WITH (max_rows_read = 9000000000, max_rows_returned = 10)"
             .formatted(schema));
+    writeErasure(cluster, schema);
     CompatibilityAccess.writeGrants(cluster, schema);
     CompatibilityLearning.writeLearnedProjections(cluster, schema);
+  }
+
+  /** Writes a complete erasure, with the commands of all its phases. */
+  private static void writeErasure(TestCluster cluster, String schema) throws Exception {
+    cluster.executeSql(
+        "CREATE TABLE %s.erased AS SELECT generate_series(1, 3) AS id".formatted(schema));
+    cluster.executeSql("DELETE FROM %s.erased WHERE id = 2 WITH PURGE".formatted(schema));
+    cluster.waitUntilResult("SELECT bool_and(state = 'complete') FROM system.erasures", "t");
   }
 
   static void assertSchemas(TestCluster cluster) throws Exception {

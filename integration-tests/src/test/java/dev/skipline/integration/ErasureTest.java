@@ -26,7 +26,8 @@ class ErasureTest {
 
   private static final String KEPT_NUMBER = "+35799000008";
   private static final String RULE_LITERAL = "99000013";
-  private static final String LAST_ERASURE = " FROM system.erasures ORDER BY erasure_id DESC LIMIT 1";
+  private static final String LAST_ERASURE =
+      " FROM system.erasures ORDER BY erasure_id DESC LIMIT 1";
 
   private static TestCluster cluster;
 
@@ -34,8 +35,7 @@ class ErasureTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster =
-        TestCluster.configure(4, 2, List.of("-XX:TieredStopAtLevel=1"), List.of());
+    cluster = TestCluster.configure(4, 2, List.of("-XX:TieredStopAtLevel=1"), List.of());
     cluster.startAllNodes();
   }
 
@@ -123,7 +123,9 @@ class ErasureTest {
       connection.setAutoCommit(false);
       executeSql(connection, "DELETE FROM restored WHERE tower = 1 WITH PURGE");
       cluster.executeSql(
-          cluster.queryRows("SELECT 'RESTORE REMOVAL ' || removal_id FROM system.removals").getFirst());
+          cluster
+              .queryRows("SELECT 'RESTORE REMOVAL ' || removal_id FROM system.removals")
+              .getFirst());
       assertThatThrownBy(connection::commit).hasFieldOrPropertyWithValue("SQLState", "40001");
     }
     assertThat(cluster.queryRows("SELECT * FROM system.erasures WHERE table_name = 'restored'"))
@@ -158,7 +160,8 @@ class ErasureTest {
           () -> {
             queryRows(
                 connection,
-                "SELECT sum(length(md5(tower || number || '%s'))) FROM calls".formatted(RULE_LITERAL));
+                "SELECT sum(length(md5(tower || number || '%s'))) FROM calls"
+                    .formatted(RULE_LITERAL));
             return !queryRows(connection, rollups).equals(List.of("0"));
           });
     }
@@ -167,7 +170,9 @@ class ErasureTest {
     cluster.waitUntilResult(
         "SELECT state, cardinality(pending_removals)" + LAST_ERASURE, "purging|1");
     cluster.executeSql(
-        cluster.queryRows("SELECT 'PURGE REMOVAL ' || pending_removals[1]" + LAST_ERASURE).getFirst());
+        cluster
+            .queryRows("SELECT 'PURGE REMOVAL ' || pending_removals[1]" + LAST_ERASURE)
+            .getFirst());
     cluster.waitUntilResult(
         "SELECT state, cardinality(pending_nodes), cardinality(pending_brokers)" + LAST_ERASURE,
         "clearing|0|1");
@@ -207,7 +212,9 @@ class ErasureTest {
           table,
           StorageFaults.generateCsv(
               14_000,
-              row -> "2027-01-0%s,+357990000%02d,%s".formatted(1 + row % 3, row % 20, row + loadId.length())));
+              row ->
+                  "2027-01-0%s,+357990000%02d,%s"
+                      .formatted(1 + row % 3, row % 20, row + loadId.length())));
     }
   }
 
@@ -215,9 +222,13 @@ class ErasureTest {
     return TraceFinder.findFiles(cluster.getLocalCluster().getDirectory(), value);
   }
 
-  private static void runOnCluster(String command, String subcommand, String argument) throws Exception {
+  private static void runOnCluster(String command, String subcommand, String argument)
+      throws Exception {
     CommandResult.runSkipline(
-            command, subcommand, argument, "--data-directory=" + cluster.getLocalCluster().getDirectory())
+            command,
+            subcommand,
+            argument,
+            "--data-directory=" + cluster.getLocalCluster().getDirectory())
         .assertSuccess();
   }
 }

@@ -37,8 +37,13 @@ public sealed interface SqlStatement
   record Insert(RelationName table, List<String> columnNames, Query query, boolean readsRelations)
       implements SqlStatement {}
 
+  /** {@code purges} is whether it is an erasure: DELETE ... WITH PURGE. */
   record Delete(
-      RelationName table, @Nullable String alias, @Nullable FromItem using, @Nullable Node where)
+      RelationName table,
+      @Nullable String alias,
+      @Nullable FromItem using,
+      @Nullable Node where,
+      boolean purges)
       implements SqlStatement {
     /** Whether it has a condition, which needs the SELECT privilege. */
     public boolean readsRows() {

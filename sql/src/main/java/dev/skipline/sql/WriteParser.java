@@ -60,7 +60,7 @@ record WriteParser(TokenStream tokens, QueryParser queries) {
     }
     Node where = tokens.accept("where") ? queries.parseExpression() : null;
     tokens.rejectKeywords("returning");
-    return new SqlStatement.Delete(table, alias, using, where);
+    return new SqlStatement.Delete(table, alias, using, where, tokens.accept("with", "purge"));
   }
 
   SqlStatement parseTruncate() {

@@ -1,6 +1,5 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.core.memory.ErasableCaches;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -14,6 +13,7 @@ import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.join.SharedArrays;
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskMemory;

@@ -15,7 +15,9 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.JoinKind;
@@ -101,16 +103,9 @@ public final class DeleteExecutor {
         null);
   }
 
-  /**
-   * Stages the deletion, and returns the number of its rows.
-   *
-   * @param retainsRows whether they are restorable for the grace period
-   */
+  /** Stages the deletion, and returns the number of its rows. */
   public long deleteRows(
-      List<Constant> parameters,
-      boolean retainsRows,
-      RunningStatement statement,
-      Transaction transaction) {
+      List<Constant> parameters, RunningStatement statement, Transaction transaction) {
     if (processor.getSnapshot().getFeatureLevel() < RowDeletion.FEATURE_LEVEL) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "DELETE needs `skipline admin finalize-upgrade`");
@@ -122,6 +117,10 @@ public final class DeleteExecutor {
             List.of(Requirement.of(Securable.ofTable(table), ObjectPrivilege.DELETE))));
     if (delete.readsRows()) {
       var _ = processor.checkQuery(createBinder(), parameters);
+    }
+    boolean retainsRows = !delete.purges();
+    if (delete.purges()) {
+      stageErasure(statement, transaction);
     }
     List<Expression> rowConditions = new ArrayList<>();
     Set<String> keyNames = new HashSet<>();
@@ -166,6 +165,18 @@ public final class DeleteExecutor {
       statement.addRows(rowCount);
       return rowCount;
     }
+  }
+
+  /** An erasure without a matching row still covers the rows that were removed earlier. */
+  private void stageErasure(RunningStatement statement, Transaction transaction) {
+    if (table.isTemporary()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "WITH PURGE is not supported for a temporary table");
+    }
+    statement.getContext().addAuthorization(statement.authorizeChange(User.Privilege.ADMIN));
+    transaction.stageErasure(
+        new SchemaChange.BeginErasure(table.id(), processor.getSnapshot().getLoadVersion()),
+        statement.getContext());
   }
 
   private static List<Node> splitConjuncts(@Nullable Node condition) {

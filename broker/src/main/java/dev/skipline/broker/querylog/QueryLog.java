@@ -1,14 +1,12 @@
 package dev.skipline.broker.querylog;
 
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.core.JacksonException;
-import dev.skipline.sql.SqlParser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.sql.SqlParser;
 import dev.skipline.storage.io.DurableFiles;
 import dev.skipline.storage.io.WriteGate;
 import java.io.BufferedOutputStream;
@@ -31,7 +29,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The record on disk of who ran what: a JSON object per line in {@code queries.jsonl}, which is
@@ -246,8 +246,8 @@ public final class QueryLog implements AutoCloseable {
         }
       }
       synchronized (archiveLock) {
- archive.compactFiles(now);
-}
+        archive.compactFiles(now);
+      }
     } catch (IOException failure) {
       LOGGER.warn("cannot archive the query log {}: {}", path, failure.toString());
     }

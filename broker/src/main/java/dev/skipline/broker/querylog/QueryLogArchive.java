@@ -1,20 +1,17 @@
 package dev.skipline.broker.querylog;
 
-import java.util.zip.ZipException;
-import java.util.zip.GZIPInputStream;
-import java.io.Writer;
-import java.io.OutputStreamWriter;
-import java.io.InputStreamReader;
-import java.io.InputStream;
-import java.io.EOFException;
-import java.io.BufferedReader;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import dev.skipline.storage.io.DurableFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.MoreFiles;
+import dev.skipline.storage.io.DurableFiles;
+import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,14 +20,19 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The rotated files of a query log. Each is named {@code queries-TIME.jsonl.gz} after the time of
- * its rotation, so names sort by age. After an erasure it is {@code queries-TIME.redacted.jsonl.gz}.
+ * its rotation, so names sort by age. After an erasure it is {@code
+ * queries-TIME.redacted.jsonl.gz}.
  *
  * @param maxBytes beyond this total size, the oldest files are deleted before {@code retention}
  *     ends
@@ -83,19 +85,26 @@ public record QueryLogArchive(Path directory, Duration retention, long maxBytes)
         continue;
       }
       Path temporary = directory.resolve("redacting");
-      try (Writer output = new OutputStreamWriter(new GZIPOutputStream(Files.newOutputStream(temporary), 64 << 10), UTF_8)) {
+      try (Writer output =
+          new OutputStreamWriter(
+              new GZIPOutputStream(Files.newOutputStream(temporary), 64 << 10), UTF_8)) {
         copyLines(file, redactLine, output);
       }
-      DurableFiles.moveFile(temporary, Path.of(name.substring(0, name.lastIndexOf(".jsonl")) + REDACTED_SUFFIX));
+      DurableFiles.moveFile(
+          temporary, Path.of(name.substring(0, name.lastIndexOf(".jsonl")) + REDACTED_SUFFIX));
       // An interrupted compression leaves a partial copy.
       DurableFiles.deleteFile(compressed);
       DurableFiles.deleteFile(file);
     }
   }
 
-  private static void copyLines(Path file, Function<String, @Nullable String> redactLine, Writer output) throws IOException {
+  private static void copyLines(
+      Path file, Function<String, @Nullable String> redactLine, Writer output) throws IOException {
     try (InputStream input = Files.newInputStream(file);
-        BufferedReader lines = new BufferedReader(new InputStreamReader(file.toString().endsWith(".gz") ? new GZIPInputStream(input) : input, UTF_8))) {
+        BufferedReader lines =
+            new BufferedReader(
+                new InputStreamReader(
+                    file.toString().endsWith(".gz") ? new GZIPInputStream(input) : input, UTF_8))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         String redacted = redactLine.apply(line);
         if (redacted != null) {

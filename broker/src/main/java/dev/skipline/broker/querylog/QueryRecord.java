@@ -1,9 +1,9 @@
 package dev.skipline.broker.querylog;
 
-import dev.skipline.sql.SqlParser;
 import com.google.common.base.Ascii;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.sql.SqlParser;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.skipline.broker.scan;
 
-import dev.skipline.core.memory.ErasableCaches;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -12,6 +11,7 @@ import dev.skipline.broker.read.PartStorage;
 import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.read.SharedCache;
 import dev.skipline.broker.routing.Router;
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.planner.access.ScanTask;

@@ -1,6 +1,5 @@
 package dev.skipline.broker.session;
 
-import java.util.function.BooleanSupplier;
 import static dev.skipline.broker.pgcatalog.ComputedTable.createRow;
 
 import dev.skipline.broker.pgcatalog.ComputedTable;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ final class QueryHistory {
 
   Stream<QueryRecord> streamRunning() {
     return running.stream()
-.filter(statement -> !statement.isFinished())
+        .filter(statement -> !statement.isFinished())
         .map(statement -> statement.createRecord(null, List.of()).abbreviate(MAX_TEXT_LENGTH));
   }
 

@@ -1,6 +1,5 @@
 package dev.skipline.broker.session;
 
-import java.io.IOException;
 import dev.skipline.broker.querylog.QueryRecord;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.Settings;
@@ -13,6 +12,7 @@ import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.sql.Query;
 import dev.skipline.storage.warmup.WarmUp;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.skipline.broker.session;
 
-import dev.skipline.sql.SqlParser;
 import static dev.skipline.broker.pgcatalog.ComputedTable.createRow;
 
 import com.google.common.base.Ascii;
@@ -10,6 +9,7 @@ import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.Settings;
 import dev.skipline.broker.transaction.TransactionStatus;
 import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlParser;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -51,8 +51,14 @@ final class SessionActivity {
 
   synchronized void redactStatement() {
     Status previous = status;
-    status = new Status(previous.state, previous.changeTime, previous.transactionTime, previous.queryTime,
-            SqlParser.redactLiterals(previous.text), previous.applicationName);
+    status =
+        new Status(
+            previous.state,
+            previous.changeTime,
+            previous.transactionTime,
+            previous.queryTime,
+            SqlParser.redactLiterals(previous.text),
+            previous.applicationName);
   }
 
   synchronized void beginStatement(String text) {

@@ -1,7 +1,5 @@
 package dev.skipline.broker.session;
 
-import java.util.function.BooleanSupplier;
-import java.io.IOException;
 import com.google.common.collect.Maps;
 import dev.skipline.broker.definition.WorkloadDefinitions;
 import dev.skipline.broker.pgcatalog.ComputedTable;
@@ -22,6 +20,7 @@ import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.sql.RelationName;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

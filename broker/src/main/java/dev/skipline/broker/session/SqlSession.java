@@ -282,7 +282,7 @@ final class SqlSession implements Session {
           finishCommand(
               "DELETE "
                   + new DeleteExecutor(delete, processor)
-                      .deleteRows(parameters, true, statement, transaction),
+                      .deleteRows(parameters, statement, transaction),
               statement);
       case SqlStatement.CreateTableAs create ->
           finishCommand(

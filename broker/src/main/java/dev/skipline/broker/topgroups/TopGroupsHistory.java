@@ -1,8 +1,8 @@
 package dev.skipline.broker.topgroups;
 
-import dev.skipline.core.memory.ErasableCaches;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.skipline.core.memory.ErasableCaches;
 import java.time.Duration;
 import java.util.List;
 
@@ -24,8 +24,9 @@ public final class TopGroupsHistory {
   final Cache<List<Object>, Boolean> unsuitableExtremeShapes = createCache();
 
   private static <T> Cache<List<Object>, T> createCache() {
-    Cache<List<Object>, T> cache = Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();
- ErasableCaches.registerCache(cache, Cache::invalidateAll);
- return cache;
+    Cache<List<Object>, T> cache =
+        Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();
+    ErasableCaches.registerCache(cache, Cache::invalidateAll);
+    return cache;
   }
 }

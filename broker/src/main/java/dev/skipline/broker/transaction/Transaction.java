@@ -8,6 +8,7 @@ import dev.skipline.broker.statement.SharedSnapshot;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowDeletion;
@@ -237,6 +238,12 @@ public final class Transaction {
     database.stageChanges(
         Long.MAX_VALUE, () -> rowCount[0] = database.deleteRows(table, deletion, context));
     return rowCount[0];
+  }
+
+  /** Stages the beginning of an erasure, before its {@link #stageDeletion}. */
+  public void stageErasure(SchemaChange.BeginErasure erasure, QueryContext context) {
+    hasMetadataChange = true;
+    database.stageChanges(Long.MAX_VALUE, () -> database.changeSchema(erasure, context));
   }
 
   /** Lets the next snapshot include the pending definition. */

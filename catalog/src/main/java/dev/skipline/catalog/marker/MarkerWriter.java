@@ -350,7 +350,7 @@ public final class MarkerWriter {
           CatalogCommand.SetRecoveryInfo _,
           CatalogCommand.RegisterNode _,
           CatalogCommand.RemoveNode _,
- CatalogCommand.RecordBroker _,
+          CatalogCommand.RecordBroker _,
           CatalogCommand.BeginWrite _,
           CatalogCommand.BeginStagedWrite _,
           CatalogCommand.AbortWrite _,

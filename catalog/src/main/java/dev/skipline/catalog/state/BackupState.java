@@ -31,7 +31,8 @@ public final class BackupState {
 
   /**
    * Returns the {@linkplain StateEditor#copyContents contents} of {@code state} without removals
-   * and learned parts. Of the learned projections, the pinned and the banned ones remain. So do the erasures whose rows its parts may store, which a restore begins again.
+   * and learned parts. Of the learned projections, the pinned and the banned ones remain. So do the
+   * erasures whose rows its parts may store, which a restore begins again.
    */
   public static CatalogState extractContents(CatalogState state) {
     StateEditor editor = createEmptyEditor(state);
@@ -103,7 +104,8 @@ public final class BackupState {
             newSchema, PartSets.replaceParts(Map.of(), List.of(), parts), learnedProjections));
     editor.loads = editor.loads.plus(tableId, backup.getLoads(schema.id()));
     if (backup.erasures().isPurging(schema.id())) {
-      editor.erasures = ErasureLog.EMPTY.withErasures(List.of(Erasure.create(0, tableId, newSchema.name(), 0)));
+      editor.erasures =
+          ErasureLog.EMPTY.withErasures(List.of(Erasure.create(0, tableId, newSchema.name(), 0)));
     }
     editor.namespace =
         editor.namespace.copyWith(copy -> {

@@ -113,7 +113,8 @@ public record CatalogState(
           RecentResults.EMPTY,
           0,
           TreePSet.empty(),
-          Namespace.INITIAL, ErasureLog.EMPTY);
+          Namespace.INITIAL,
+          ErasureLog.EMPTY);
 
   /**
    * Returns the state after {@code entry}. A rejected command changes only the position and the
@@ -193,7 +194,8 @@ public record CatalogState(
         featureLevel,
         skippedNodeIds.plusAll(
             IntStream.range(nextNodeId, nextNodeId + SKIPPED_ID_COUNT).boxed().toList()),
-        namespace, erasures);
+        namespace,
+        erasures);
   }
 
   /** Returns the last ID of {@link #getLineage} without building it. */

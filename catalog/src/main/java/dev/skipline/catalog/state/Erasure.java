@@ -1,7 +1,5 @@
 package dev.skipline.catalog.state;
 
-
-
 import dev.skipline.core.codec.Tag;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
@@ -84,8 +82,8 @@ public record Erasure(
   /** Returns the open writes of its table and the backups that may still copy its rows. */
   public List<Long> listPendingWrites(CatalogState state) {
     return state.openWrites().headMap(endWriteId).entrySet().stream()
-        .filter(write ->
-            write.getValue() == tableId || write.getValue() == CatalogState.NO_TABLE_ID)
+        .filter(
+            write -> write.getValue() == tableId || write.getValue() == CatalogState.NO_TABLE_ID)
         .map(write -> write.getKey())
         .toList();
   }

@@ -1,6 +1,5 @@
 package dev.skipline.catalog.state;
 
-
 import dev.skipline.catalog.state.Erasure.Phase;
 import dev.skipline.catalog.state.ErasureLog.BrokerRecord;
 import dev.skipline.core.error.SqlException;
@@ -8,6 +7,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Changes the {@link ErasureLog}. It ends a phase only if the state shows that nothing is left. */
 final class ErasureEditor {
@@ -26,19 +26,38 @@ final class ErasureEditor {
     long restoreVersion = editor.erasures.restoreVersion();
     // The restore of an earlier step of this transaction has the version after that of the state.
     if (restoreVersion > change.loadVersion() && restoreVersion <= editor.previous.loadVersion()) {
-      throw SqlException.of(SqlState.SERIALIZATION_FAILURE, "a removal was restored during the erasure of table \"%s\"", editor.getTable(tableId).schema().name());
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "a removal was restored during the erasure of table \"%s\"",
+          editor.getTable(tableId).schema().name());
     }
     for (Removal removal : editor.retained.removals().values()) {
       if (removal.schema().id() == tableId && removal.kind() != Removal.Kind.DROP_COLUMN) {
         new RemovalEditor(editor).purgeRemoval(removal.id());
       }
     }
+    // The predicate has not seen the rows of lost files, which a repetition of their load has.
+    LoadEditor.updateLoads(
+        editor,
+        tableId,
+        editor.previous.getLoads(tableId).values().stream()
+            .filter(LoadRecord::incomplete)
+            .map(LoadRecord::loadNumber)
+            .collect(Collectors.toSet()),
+        load ->
+            load.withOverwrites(
+                load.getOverwrites()
+                    .recordDeletion(0, 0, List.of(), editor.retained.removals().keySet())));
     addErasure(tableId);
   }
 
   void recordRestore() {
     if (editor.previous.featureLevel() >= Erasure.FEATURE_LEVEL) {
-      editor.erasures = new ErasureLog(editor.erasures.erasures(), editor.erasures.brokers(), editor.previous.loadVersion() + 1);
+      editor.erasures =
+          new ErasureLog(
+              editor.erasures.erasures(),
+              editor.erasures.brokers(),
+              editor.previous.loadVersion() + 1);
     }
   }
 
@@ -68,7 +87,10 @@ final class ErasureEditor {
     List<Integer> nodeIds = new ArrayList<>(erasure.listPendingNodes(state));
     nodeIds.removeAll(confirmedNodeIds);
     // The tracker's last command confirms no node, and follows the clearing of every other process.
-    boolean isCleared = confirmedNodeIds.isEmpty() && nodeIds.isEmpty() && erasure.listPendingBrokers(state).isEmpty();
+    boolean isCleared =
+        confirmedNodeIds.isEmpty()
+            && nodeIds.isEmpty()
+            && erasure.listPendingBrokers(state).isEmpty();
     Phase phase =
         switch (erasure.phase()) {
           case PURGING -> erasure.isPurged(state) ? Phase.CLEARING : Phase.PURGING;

@@ -1,12 +1,12 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.Literals;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearnedProjection.Mode;
+import dev.skipline.core.schema.Literals;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;

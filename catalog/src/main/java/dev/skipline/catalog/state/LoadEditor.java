@@ -205,7 +205,7 @@ final class LoadEditor {
 
   /** Throws if {@code load} would bring back rows that were deleted from {@code replaced}. */
   private static void checkNoRevival(Commit.NewLoad load, LoadRecord replaced) {
-    if (replaced.countDeletedRows() > 0
+    if (!replaced.getOverwrites().deletedRowCounts().isEmpty()
         && (load.matchesDigest(replaced.digest())
             || !Collections.disjoint(
                 LoadedFiles.collectKeys(load.files()),

@@ -92,7 +92,10 @@ final class StateEditor {
     copyContents(previous);
   }
 
-  /** Copies all that a backup has: everything but the cluster's identity, nodes, writes and erasures. */
+  /**
+   * Copies all that a backup has: everything but the cluster's identity, nodes, writes and
+   * erasures.
+   */
   void copyContents(CatalogState source) {
     tables = source.tables();
     users = source.users();
@@ -145,7 +148,8 @@ final class StateEditor {
       case CatalogCommand.AgeRemovals command -> new RemovalEditor(this).ageRemovals(command);
       case CatalogCommand.AdvanceErasure command -> new ErasureEditor(this).advanceErasure(command);
       case CatalogCommand.RecordBroker(var broker) -> new ErasureEditor(this).recordBroker(broker);
-      case CatalogCommand.RemoveBroker(var address) -> new ErasureEditor(this).removeBroker(address);
+      case CatalogCommand.RemoveBroker(var address) ->
+          new ErasureEditor(this).removeBroker(address);
       case CatalogCommand.SetRecoveryInfo(var changed) -> setRecoveryInfo(changed);
       case CatalogCommand.SetReplicaCount(int count) -> {
         setReplicaCount(count);
@@ -420,6 +424,7 @@ final class StateEditor {
         results,
         featureLevel,
         skippedNodeIds,
-        namespace, erasures);
+        namespace,
+        erasures);
   }
 }

@@ -89,7 +89,8 @@ public final class AdminCommand {
       @Parameters(paramLabel = "HOST:PORT", description = "As in system.erasures.pending_brokers.")
           String address)
       throws IOException {
-    target.callCatalog(catalog -> catalog.submitCommand(new CatalogCommand.RemoveBroker(address), TIMEOUT));
+    target.callCatalog(
+        catalog -> catalog.submitCommand(new CatalogCommand.RemoveBroker(address), TIMEOUT));
     System.out.println("Erasures no longer wait for broker " + address + ", unless it runs.");
   }
 

@@ -142,7 +142,7 @@ public final class BackupCommand {
               summary.rowCount(),
               summary.fileCount(),
               summary.byteCount(),
- backup.holdsErasedRows(backups) ? "yes" : "no");
+              backup.holdsErasedRows(backups) ? "yes" : "no");
         }
       }
     }
@@ -253,7 +253,10 @@ public final class BackupCommand {
       Listing backup = repository.selectBackup(name);
       BackupContents contents = repository.readContents(backup.name());
       if (backup.holdsErasedRows(repository.listBackups())) {
-        System.err.println("Backup " + backup.name() + " may hold erased rows; repeat the erasures that followed it.");
+        System.err.println(
+            "Backup "
+                + backup.name()
+                + " may hold erased rows; repeat the erasures that followed it.");
       }
       RestoreJob.Result result =
           transfer.runJob(

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.learning;
 
-import java.util.function.Supplier;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.FatalErrors;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

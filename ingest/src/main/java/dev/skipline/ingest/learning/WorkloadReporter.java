@@ -1,9 +1,9 @@
 package dev.skipline.ingest.learning;
 
-import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.planner.access.workload.WorkloadLog;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;

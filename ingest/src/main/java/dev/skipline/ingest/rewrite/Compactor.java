@@ -1,6 +1,5 @@
 package dev.skipline.ingest.rewrite;
 
-import java.util.stream.Collectors;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
@@ -33,6 +32,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -194,11 +194,12 @@ public final class Compactor {
           merges.putIfAbsent(new DayKey(tableId, first.projectionId(), first.day()), outdated);
         }
       }
-      groupErasedParts(state, tableId).forEach((key, parts) -> {
-        if (areReadable(parts, state) && !holdsAny(parts, reservedLoads)) {
-          merges.put(key, parts);
-        }
-      });
+      groupErasedParts(state, tableId)
+          .forEach((key, parts) -> {
+            if (areReadable(parts, state) && !holdsAny(parts, reservedLoads)) {
+              merges.put(key, parts);
+            }
+          });
     }
     claimedDays.forEach(merges::remove);
     return merges;
@@ -212,7 +213,8 @@ public final class Compactor {
         .filter(parts -> !parts.isEmpty())
         .limit(1)
         .flatMap(List::stream)
-        .collect(Collectors.groupingBy(part -> new DayKey(tableId, part.projectionId(), part.day())));
+        .collect(
+            Collectors.groupingBy(part -> new DayKey(tableId, part.projectionId(), part.day())));
   }
 
   private static boolean holdsAny(List<Part> parts, Set<Long> loadNumbers) {

@@ -26,10 +26,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes each {@link Erasure} through its phases, on the catalog leader. The {@link Compactor} replaces
- * its parts, and their files go the usual ways, by tombstone or as orphans. This class lists what
- * each storage node holds beyond the catalog's parts, and confirms the node once all of that is gone
- * and its caches are cleared. One thread calls it.
+ * Takes each {@link Erasure} through its phases, on the catalog leader. The {@link Compactor}
+ * replaces its parts, and their files go the usual ways, by tombstone or as orphans. This class
+ * lists what each storage node holds beyond the catalog's parts, and confirms the node once all of
+ * that is gone and its caches are cleared. One thread calls it.
  */
 final class ErasureTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(ErasureTracker.class);

@@ -26,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs compaction, retention, erasures and abandoned backfills on the catalog leader. It keeps no durable
- * state: the catalog's parts say what is left to do, and a commit whose inputs have changed fails.
+ * Runs compaction, retention, erasures and abandoned backfills on the catalog leader. It keeps no
+ * durable state: the catalog's parts say what is left to do, and a commit whose inputs have changed
+ * fails.
  */
 public final class RewriteScheduler implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RewriteScheduler.class);

@@ -1,6 +1,5 @@
 package dev.skipline.server.node;
 
-import dev.skipline.storage.io.DurableFiles;
 import dev.skipline.broker.Broker;
 import dev.skipline.broker.querylog.QueryLogArchive;
 import dev.skipline.broker.session.QueryWarmUp;
@@ -19,6 +18,7 @@ import dev.skipline.server.session.BrokerServices;
 import dev.skipline.server.session.StatementMetrics;
 import dev.skipline.storage.disk.DiskScheduler;
 import dev.skipline.storage.io.DiskStallProbe;
+import dev.skipline.storage.io.DurableFiles;
 import dev.skipline.storage.io.WriteGate;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -186,7 +186,11 @@ public final class ServerCommand implements Callable<Integer> {
     try {
       DurableFiles.deleteTemporaryFiles(options.dataDirectory);
     } catch (IOException failure) {
-      getLogger().warn("Cannot delete the temporary files of {}: {}", options.dataDirectory, failure.toString());
+      getLogger()
+          .warn(
+              "Cannot delete the temporary files of {}: {}",
+              options.dataDirectory,
+              failure.toString());
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.skipline.storage.io;
 
-import java.nio.file.DirectoryStream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;

@@ -1,8 +1,8 @@
 package dev.skipline.worker.read;
 
-import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryHolder;
 import dev.skipline.core.vector.Vector;

@@ -1,6 +1,5 @@
 package dev.skipline.worker.read;
 
-import java.io.IOException;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.SemanticsVersion;
@@ -12,6 +11,7 @@ import dev.skipline.rpc.TaskRequest;
 import dev.skipline.storage.warmup.WarmUp;
 import dev.skipline.worker.read.ReadProtocol.ScanRequest;
 import dev.skipline.worker.store.FileStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.skipline.worker.read;
 
-import dev.skipline.core.memory.ErasableCaches;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.worker.read.ReadProtocol.CachedValues;

@@ -1,5 +1,6 @@
 package dev.skipline.worker.store;
 
+import java.nio.file.NoSuchFileException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -305,11 +307,18 @@ public final class FileStore {
   public List<FileId> listDirectory() throws IOException {
     // A crash must not bring back a file that was reported as deleted.
     DurableFiles.syncPath(drive.fileDirectory);
-    return MoreFiles.listFiles(drive.fileDirectory).stream()
-        .map(LocalFile::fromPath)
-        .filter(Objects::nonNull)
-        .map(LocalFile::id)
-        .toList();
+    List<FileId> ids = new ArrayList<>();
+    for (Path path : MoreFiles.listFiles(drive.fileDirectory)) {
+      try {
+        LocalFile file = LocalFile.fromPath(path);
+        if (file != null) {
+          ids.add(file.id());
+        }
+      } catch (NoSuchFileException _) {
+        // The file was deleted after the listing.
+      }
+    }
+    return ids;
   }
 
   /** Returns the files that were corrupt, truncated or missing when last verified. */

@@ -166,7 +166,9 @@ public final class WorkloadLog {
   /** Removes the templates that have a constant of a query. */
   public synchronized void removeLiterals() {
     templates.keySet().stream()
-        .filter(template -> template instanceof GroupTemplate group && Literals.hasLiteral(group.keys(), group.aggregates()))
+        .filter(template ->
+            template instanceof GroupTemplate group
+                && Literals.hasLiteral(group.keys(), group.aggregates()))
         .toList()
         .forEach(this::removeTemplate);
   }
