@@ -47,6 +47,7 @@ final class ErasureFollower implements AutoCloseable {
 
   // Confined to the timer's thread.
   private @Nullable String directoryId;
+  private @Nullable BrokerRecord ownRecord;
   private @Nullable Purge pendingPurge;
   private long retryNanos = System.nanoTime();
 
@@ -73,15 +74,18 @@ final class ErasureFollower implements AutoCloseable {
     try {
       String id = readDirectoryId();
       BrokerRecord known = state.erasures().findBroker(id);
-      long clearedPosition = known == null ? 0 : known.clearedPosition();
-      if (known != null && clearedPosition < state.erasures().getPurgePosition()) {
+      // Brokers that were started on copies of one directory share a record, and each must clear.
+      BrokerRecord previous = known == null || ownRecord == null ? known : ownRecord;
+      long clearedPosition = previous == null ? 0 : previous.clearedPosition();
+      if (previous != null && clearedPosition < state.erasures().getPurgePosition()) {
         clearedPosition = Math.max(clearedPosition, clearTraces(state, sessions));
       }
       BrokerRecord current = new BrokerRecord(id, address, clearedPosition);
-      if (!current.equals(known)) {
+      if (!current.equals(previous) || (known != null && known.clearedPosition() < clearedPosition)) {
         catalog.submitCommand(new CatalogCommand.RecordBroker(current));
         catalog.readState().close();
       }
+      ownRecord = current;
     } catch (IOException | SqlException failure) {
       retryNanos = System.nanoTime() + RETRY_DELAY.toNanos();
       if (!timer.isShutdown()) {

@@ -25,7 +25,7 @@ class ErasureTest {
   private static final String NUMBER = "+35799000000";
 
   private static final String KEPT_NUMBER = "+35799000008";
-  private static final String RULE_LITERAL = "99000013";
+  private static final String RULE_LITERAL = "+4479460013";
   private static final String LAST_ERASURE =
       " FROM system.erasures ORDER BY erasure_id DESC LIMIT 1";
 

@@ -157,4 +157,28 @@ class QueryLogTest {
     assertThat(Files.readString(directory.resolve("queries.jsonl")))
         .containsOnlyOnce("interrupted");
   }
+
+  @Test
+  void redactionCoversRotatedPendingAndIncompleteLines() throws IOException {
+    try (QueryLog log = openLog(1 << 20)) {
+      log.appendRecord(createRecord("SELECT rotated, 'secret' -- secret"));
+      log.archiveFiles(Instant.now().plus(Duration.ofDays(2)));
+      log.storeRunning(List.of(createRecord("SELECT crashed, $$secret$$")));
+    }
+    Files.writeString(directory.resolve("queries.jsonl"), "{\"query\":\"SELECT 'secret");
+    Files.writeString(directory.resolve(".1.tmp"), "secret");
+    Files.writeString(directory.resolve("queries-2020-01-01T000000.000000Z.jsonl.gz"), "secret");
+    try (QueryLog log = openLog(1 << 20)) {
+      log.appendRecord(createRecord("SELECT 'secret"));
+      log.appendRecord(createRecord("SELECT pending, 4711"));
+      log.deleteRunning();
+      log.redactLines();
+      log.redactLines();
+    }
+    assertThat(MoreFiles.listFiles(directory)).allMatch(file -> file.toString().endsWith(".redacted.jsonl.gz"));
+    assertThat(readCompressedFiles())
+        .hasLineCount(4)
+        .contains("SELECT rotated, ?", "SELECT crashed, ?", "SELECT pending, ?")
+        .doesNotContain("secret", "4711", "\"7\"");
+  }
 }

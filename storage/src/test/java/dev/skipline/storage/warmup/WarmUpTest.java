@@ -73,4 +73,14 @@ class WarmUpTest {
     assertThat(replayRequests(Duration.ZERO)).isEmpty();
     assertThat(file).doesNotExist();
   }
+
+  @Test
+  void deletedSamplesAreNotSavedAgain() throws IOException {
+    saveRequests(WarmUpPolicy.MIN_SAMPLE_COUNT);
+    try (WarmUp<Request> warmUp = new WarmUp<>(Request.class, file, TIME_LIMIT)) {
+      warmUp.addSample(new Request(-1));
+      warmUp.deleteSamples();
+    }
+    assertThat(file).doesNotExist();
+  }
 }
