@@ -81,7 +81,8 @@ final class ErasureFollower implements AutoCloseable {
         clearedPosition = Math.max(clearedPosition, clearTraces(state, sessions));
       }
       BrokerRecord current = new BrokerRecord(id, address, clearedPosition);
-      if (!current.equals(previous) || (known != null && known.clearedPosition() < clearedPosition)) {
+      if (!current.equals(previous)
+          || (known != null && known.clearedPosition() < clearedPosition)) {
         catalog.submitCommand(new CatalogCommand.RecordBroker(current));
         catalog.readState().close();
       }

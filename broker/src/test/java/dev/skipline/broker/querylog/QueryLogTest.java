@@ -175,7 +175,8 @@ class QueryLogTest {
       log.redactLines();
       log.redactLines();
     }
-    assertThat(MoreFiles.listFiles(directory)).allMatch(file -> file.toString().endsWith(".redacted.jsonl.gz"));
+    assertThat(MoreFiles.listFiles(directory))
+        .allMatch(file -> file.toString().endsWith(".redacted.jsonl.gz"));
     assertThat(readCompressedFiles())
         .hasLineCount(4)
         .contains("SELECT rotated, ?", "SELECT crashed, ?", "SELECT pending, ?")

@@ -1,6 +1,5 @@
 package dev.skipline.worker.store;
 
-import java.nio.file.NoSuchFileException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 
@@ -20,6 +19,7 @@ import dev.skipline.storage.segment.Segment;
 import dev.skipline.worker.store.IdentityLog.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
