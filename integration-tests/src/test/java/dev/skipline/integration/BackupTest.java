@@ -244,6 +244,7 @@ class BackupTest {
   @Order(Integer.MAX_VALUE)
   void restoresALostClusterFromABackupThatOverlappedFaultsAndRemovals() throws Exception {
     createCalls("calls");
+    cluster.executeSql("DELETE FROM calls WHERE subscriber = 13");
     cluster.executeSql(
         """
         CREATE USER analyst PASSWORD 'secret';
@@ -328,6 +329,8 @@ class BackupTest {
   private static Set<Path> replaceAllFiles() throws Exception {
     String liveFilesQuery = "SELECT segment_id FROM system.segments";
     List<String> fileIds = cluster.queryRows(liveFilesQuery);
+    // This supersedes the deletion vectors that the backup has yet to copy.
+    cluster.executeSql("DELETE FROM calls WHERE subscriber = 7");
     cluster.executeSql("ALTER TABLE calls DROP LOAD 'hour-25'");
     for (int hour : List.of(2, 50, 74)) {
       loadHour(cluster, "calls", hour, 3000);

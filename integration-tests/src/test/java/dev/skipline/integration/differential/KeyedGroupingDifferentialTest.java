@@ -40,6 +40,7 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
         "time_column = 'at', cluster_by = 'site'");
     loadRows(1, 280_000);
     session.executeOnSkipline("CREATE INDEX by_account ON calls (account) INCLUDE (plan, seconds)");
+    session.executeOnBoth("DELETE FROM calls WHERE site = 3 AND seconds = 29");
     loadRows(3, 20_000);
   }
 
