@@ -106,7 +106,7 @@ class ErasureTest {
             .toList();
     assertThat(backups.get(1)).endsWith(" yes");
     assertThat(backups.get(2)).endsWith(" no");
-    assertThat(backups.get(2).split(" +")[2])
+    assertThat(backups.get(2).split(" +", -1)[2])
         .isEqualTo(cluster.queryRows("SELECT clean_load_version" + LAST_ERASURE).getFirst());
     assertThat(TraceFinder.findFiles(directory, NUMBER)).isNotEmpty();
     CommandResult.runSkipline("backup", "expire", directory.toString(), "--keep=1").assertSuccess();
