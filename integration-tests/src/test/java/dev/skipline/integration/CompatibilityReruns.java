@@ -96,6 +96,7 @@ final class CompatibilityReruns {
     for (String sql :
         List.of(
             "INSERT INTO timed VALUES (9)",
+            "DELETE FROM timed",
             "TRUNCATE timed",
             "CREATE TABLE copied AS TABLE timed",
             "CREATE TEMP TABLE copied (id int)",
