@@ -1,6 +1,5 @@
 package dev.skipline.integration;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -21,15 +20,12 @@ import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.BackupState.RelationName;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogSnapshot;
-import dev.skipline.cli.CommandLines;
 import dev.skipline.cli.admin.BackupCommand;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.server.node.CatalogAccess;
 import dev.skipline.server.node.Role;
-import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -475,21 +471,8 @@ class BackupTest {
     return runCommand(addTarget(target, arguments));
   }
 
-  /** Runs a subcommand in this process, which saves the start of a JVM. */
   private static CommandResult runCommand(String... arguments) {
-    PrintStream originalOutput = System.out;
-    PrintStream originalErrors = System.err;
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    ByteArrayOutputStream errors = new ByteArrayOutputStream();
-    System.setOut(new PrintStream(output, true, UTF_8));
-    System.setErr(new PrintStream(errors, true, UTF_8));
-    try {
-      int exitStatus = CommandLines.execute(new BackupCommand(), arguments);
-      return new CommandResult(exitStatus, output.toString(UTF_8), errors.toString(UTF_8));
-    } finally {
-      System.setOut(originalOutput);
-      System.setErr(originalErrors);
-    }
+    return CommandResult.runInProcess(new BackupCommand(), arguments);
   }
 
   private static String[] addTarget(TestCluster target, String... arguments) {

@@ -1,8 +1,12 @@
 package dev.skipline.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.cli.CommandLines;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +53,23 @@ public record CommandResult(int exitStatus, String output, String errors) {
   public static CommandResult runSkipline(String... arguments)
       throws IOException, InterruptedException {
     return run(buildSkiplineCommand(arguments), "");
+  }
+
+  /** Runs a subcommand of {@code command} in this process, which saves the start of a JVM. */
+  static CommandResult runInProcess(Object command, String... arguments) {
+    PrintStream originalOutput = System.out;
+    PrintStream originalErrors = System.err;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(output, true, UTF_8));
+    System.setErr(new PrintStream(errors, true, UTF_8));
+    try {
+      int exitStatus = CommandLines.execute(command, arguments);
+      return new CommandResult(exitStatus, output.toString(UTF_8), errors.toString(UTF_8));
+    } finally {
+      System.setOut(originalOutput);
+      System.setErr(originalErrors);
+    }
   }
 
   public static ProcessBuilder buildSkiplineCommand(String... arguments) {

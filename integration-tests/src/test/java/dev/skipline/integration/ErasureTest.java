@@ -5,6 +5,8 @@ import static dev.skipline.integration.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.cli.admin.AdminCommand;
+import dev.skipline.cli.admin.BackupCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -63,7 +65,7 @@ class ErasureTest {
     StorageFaults.waitUntil(
         "the query is logged", () -> findTraces(NUMBER).toString().contains("broker-2/query-log"));
     assertThat(findTraces(NUMBER)).anyMatch(file -> file.contains("storage-4/files"));
-    runOnCluster("backup", "create", directory.toString());
+    runOnCluster(new BackupCommand(), "create", directory.toString());
 
     cluster.killNodes("storage-4", "broker-2");
     cluster.waitUntilResult(
@@ -98,9 +100,9 @@ class ErasureTest {
     assertThat(cluster.queryRows("SELECT count(*) FROM calls WHERE number = '" + KEPT_NUMBER + "'"))
         .containsExactly("700");
 
-    runOnCluster("backup", "create", directory.toString());
+    runOnCluster(new BackupCommand(), "create", directory.toString());
     List<String> backups =
-        CommandResult.runSkipline("backup", "list", directory.toString())
+        CommandResult.runInProcess(new BackupCommand(), "list", directory.toString())
             .assertSuccess()
             .lines()
             .toList();
@@ -109,7 +111,8 @@ class ErasureTest {
     assertThat(backups.get(2).split(" +", -1)[2])
         .isEqualTo(cluster.queryRows("SELECT clean_load_version" + LAST_ERASURE).getFirst());
     assertThat(TraceFinder.findFiles(directory, NUMBER)).isNotEmpty();
-    CommandResult.runSkipline("backup", "expire", directory.toString(), "--keep=1").assertSuccess();
+    CommandResult.runInProcess(new BackupCommand(), "expire", directory.toString(), "--keep=1")
+        .assertSuccess();
     assertThat(TraceFinder.findFiles(directory, NUMBER)).isEmpty();
   }
 
@@ -178,7 +181,7 @@ class ErasureTest {
         "clearing|0|1");
     TestCluster.deleteRecursively(cluster.getDataDirectory("broker-2"));
     runOnCluster(
-        "admin",
+        new AdminCommand(),
         "remove-broker",
         cluster.queryRows("SELECT pending_brokers[1]" + LAST_ERASURE).getFirst());
     cluster.waitUntilResult("SELECT state" + LAST_ERASURE, "complete");
@@ -222,9 +225,9 @@ class ErasureTest {
     return TraceFinder.findFiles(cluster.getLocalCluster().getDirectory(), value);
   }
 
-  private static void runOnCluster(String command, String subcommand, String argument)
+  private static void runOnCluster(Object command, String subcommand, String argument)
       throws Exception {
-    CommandResult.runSkipline(
+    CommandResult.runInProcess(
             command,
             subcommand,
             argument,
