@@ -62,6 +62,9 @@ class ErasureTest {
       lookup.setString(1, NUMBER);
       assertThat(TestCluster.readRows(lookup.executeQuery())).containsExactly("700");
     }
+    assertThatThrownBy(
+            () -> cluster.queryRows("SELECT * FROM calls WHERE number = \"" + NUMBER + "\""))
+        .hasFieldOrPropertyWithValue("SQLState", "42703");
     StorageFaults.waitUntil(
         "the query is logged", () -> findTraces(NUMBER).toString().contains("broker-2/query-log"));
     assertThat(findTraces(NUMBER)).anyMatch(file -> file.contains("storage-4/files"));
@@ -107,7 +110,7 @@ class ErasureTest {
             .lines()
             .toList();
     assertThat(backups.get(1)).endsWith(" yes");
-    assertThat(backups.get(2)).endsWith(" no");
+    assertThat(backups.get(2)).endsWith(" -");
     assertThat(backups.get(2).split(" +", -1)[2])
         .isEqualTo(cluster.queryRows("SELECT clean_load_version" + LAST_ERASURE).getFirst());
     assertThat(TraceFinder.findFiles(directory, NUMBER)).isNotEmpty();

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.sql.SqlParser;
 import dev.skipline.storage.io.DurableFiles;
 import dev.skipline.storage.io.WriteGate;
 import java.io.BufferedOutputStream;
@@ -272,7 +271,10 @@ public final class QueryLog implements AutoCloseable {
       if (!(JsonMapper.shared().readTree(line) instanceof ObjectNode fields)) {
         return null;
       }
-      fields.put("query", SqlParser.redactLiterals(fields.path("query").asString("")));
+      fields.put(
+          "query",
+          QueryRecord.redactText(
+              fields.path("query").asString(""), fields.path("sqlstate").asString("")));
       fields.putArray("parameters");
       return fields.toString();
     } catch (JacksonException _) {

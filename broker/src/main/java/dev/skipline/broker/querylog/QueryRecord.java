@@ -1,6 +1,7 @@
 package dev.skipline.broker.querylog;
 
 import com.google.common.base.Ascii;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.sql.SqlParser;
@@ -48,7 +49,14 @@ public record QueryRecord(
 
   /** Returns a record without literals, comments and parameter values. */
   public QueryRecord redactValues() {
-    return replaceText(SqlParser.redactLiterals(text));
+    return replaceText(redactText(text, sqlState));
+  }
+
+  /** An unknown column may be a value in the wrong quotes, so nothing of such a text is kept. */
+  static String redactText(String text, @Nullable String sqlState) {
+    return SqlState.UNDEFINED_COLUMN.getCode().equals(sqlState)
+        ? "?"
+        : SqlParser.redactLiterals(text);
   }
 
   private QueryRecord replaceText(String newText) {

@@ -142,7 +142,7 @@ public final class BackupCommand {
               summary.rowCount(),
               summary.fileCount(),
               summary.byteCount(),
-              backup.holdsErasedRows(backups) ? "yes" : "no");
+              backup.holdsErasedRows(backups) ? "yes" : "-");
         }
       }
     }
