@@ -111,10 +111,7 @@ public final class DeleteExecutor {
       boolean retainsRows,
       RunningStatement statement,
       Transaction transaction) {
-    if (processor.getSnapshot().getFeatureLevel() < RowDeletion.FEATURE_LEVEL) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "DELETE needs `skipline admin finalize-upgrade`");
-    }
+    Transaction.checkUpgraded(statement.getDatabase(), "DELETE");
     transaction.checkLoadable(table);
     QueryContext context = statement.getContext();
     context.addAuthorization(

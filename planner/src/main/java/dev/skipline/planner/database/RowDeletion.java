@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param retainsRows whether the rows are restorable for the grace period
  */
 public record RowDeletion(RowSelector selector, @Nullable Matches matches, boolean retainsRows) {
-  public static final int FEATURE_LEVEL = 5;
 
   /** The number of rows that the query found at {@code loadVersion}; later loads keep theirs. */
   public record Matches(long rowCount, long loadVersion) {}
