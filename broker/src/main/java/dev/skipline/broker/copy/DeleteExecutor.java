@@ -106,10 +106,7 @@ public final class DeleteExecutor {
   /** Stages the deletion, and returns the number of its rows. */
   public long deleteRows(
       List<Constant> parameters, RunningStatement statement, Transaction transaction) {
-    if (processor.getSnapshot().getFeatureLevel() < RowDeletion.FEATURE_LEVEL) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED, "DELETE needs `skipline admin finalize-upgrade`");
-    }
+    Transaction.checkUpgraded(statement.getDatabase(), "DELETE");
     transaction.checkLoadable(table);
     QueryContext context = statement.getContext();
     context.addAuthorization(
