@@ -212,8 +212,8 @@ final class LoadEditor {
                 LoadedFiles.collectKeys(replaced.files())))) {
       throw SqlException.of(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "DELETE has removed %d rows of load \"%s\", which the same content would bring back; restore those removals first, or drop the load, load the content under another load ID and repeat the DELETE",
-          replaced.countDeletedRows(),
+          "DELETE has removed %s rows of load \"%s\", which the same content would bring back; restore those removals first, or drop the load, load the content under another load ID and repeat the DELETE",
+          replaced.countDeletedRows() > 0 ? replaced.countDeletedRows() : "any matching lost",
           replaced.loadId());
     }
   }

@@ -9,6 +9,7 @@ import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.dense.DenseAggregator;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +27,7 @@ final class ChunkAggregator {
   private static final int MIN_SEPARATED_ROWS = 64;
 
   /** {@code strategies} serves the input when it has its own pass. */
-  private record Member(ChunkInput input, StrategyChooser strategies) {}
+  private record Member(ChunkInput input, StrategyChooser strategies, ExtremeBounds bounds) {}
 
   /** The inputs of one FILTER. {@code strategies} serves the pass that they share. */
   private record InputSet(
@@ -42,6 +43,11 @@ final class ChunkAggregator {
   private final List<StrategyChooser> choosers = new ArrayList<>();
   private final ScanWorkerMemory.Charge charge;
 
+  /** The selected rows so far, and all rows of their pages. */
+  private long selectedRowCount;
+
+  private long pageRowCount;
+
   ChunkAggregator(Aggregator aggregator, ChunkReader reader) {
     this.aggregator = aggregator;
     this.reader = reader;
@@ -54,7 +60,7 @@ final class ChunkAggregator {
     for (AggregateInput input : aggregator.getInputs()) {
       InputSet inputSet = inputSets.computeIfAbsent(input.filter(), this::compileFilter);
       inputs.add(ChunkInput.compile(aggregator, inputs.size(), input, reader));
-      inputSet.members.add(new Member(inputs.getLast(), createChooser()));
+      inputSet.members.add(new Member(inputs.getLast(), createChooser(), new ExtremeBounds()));
     }
   }
 
@@ -74,6 +80,8 @@ final class ChunkAggregator {
   void addRows(RowSelection selection) {
     reader.setSelectedPages(selection.getPages());
     int rowCount = selection.countRows();
+    selectedRowCount += rowCount;
+    pageRowCount += (long) Long.bitCount(selection.getPages()) * ColumnChunk.PAGE_ROWS;
     combinations.beginChunk(rowCount);
     groups.prepareChunk(rowCount);
     charge.declareBytes(
@@ -131,7 +139,8 @@ final class ChunkAggregator {
   private void divideByInput(RowSelection rows, int group, InputSet inputSet) {
     int rowCount = rows.countRows();
     List<ChunkInput> sharingInputs = new ArrayList<>(inputSet.members.size());
-    boolean isSparse = RowBlock.isSparse(rowCount, rows.getPages());
+    // A change of the shared inputs empties their slots, so the choice follows all rows so far.
+    boolean isSparse = selectedRowCount * RowBlock.MAX_SPARSITY < pageRowCount;
     List<Member> nullableMembers = new ArrayList<>();
     List<Member> boundedMembers = new ArrayList<>();
     for (Member member : inputSet.members) {
@@ -142,7 +151,7 @@ final class ChunkAggregator {
       }
       member.input.prepareChunk(rowCount);
       ColumnReader column = findSeparableColumn(member.input, rowCount);
-      if (column != null && reader.isPruningEnabled() && ExtremeBounds.isBoundable(pass)) {
+      if (column != null && reader.isPruningEnabled() && member.bounds.isBoundable(pass)) {
         boundedMembers.add(member);
       } else if (column != null && !isSparse && column.accessPages(0).getNullCount() > 0) {
         nullableMembers.add(member);
@@ -187,19 +196,27 @@ final class ChunkAggregator {
   private void addExtremes(
       AggregationPass shared, List<Member> members, int @Nullable [] groupIds) {
     for (Member member : members) {
-      member.strategies.flushCodeStates();
-      addDomain(
-          shared.rows(),
-          shared.group(),
-          member,
-          groupIds == null
-              ? requireNonNull(member.input.findPlainColumn()).getNonNullDomain()
-              : ExtremeBounds.findImprovingValues(aggregator, member.input, groupIds));
+      // States that are held back only weaken the bound.
+      if (groups.getCombinationCount() <= ExtremeBounds.MAX_CODE_COUNT) {
+        member.strategies.flushCodeStates();
+      }
+      int matchCount =
+          addDomain(
+              shared.rows(),
+              shared.group(),
+              member,
+              groupIds == null
+                  ? requireNonNull(member.input.findPlainColumn()).getNonNullDomain()
+                  : ExtremeBounds.findImprovingValues(aggregator, member.input, groupIds));
+      member.bounds.recordMatches(matchCount, shared);
     }
   }
 
-  /** Adds the rows in which the column of {@code member} is in {@code domain}, which lacks NULL. */
-  private void addDomain(RowSelection rows, int group, Member member, Domain domain) {
+  /**
+   * Adds the rows in which the column of {@code member} is in {@code domain}, which lacks NULL, and
+   * returns their number.
+   */
+  private int addDomain(RowSelection rows, int group, Member member, Domain domain) {
     ColumnReader column = requireNonNull(member.input.findPlainColumn());
     RowSelection matches = rows.getScratch();
     long pages =
@@ -207,10 +224,11 @@ final class ChunkAggregator {
     matches.copyPages(rows, pages);
     matches.retainPages(
         column.accessPages(pages).retainMatches(domain, pages, matches.getBitmap()));
-    if (!matches.isEmpty()) {
+    int matchCount = matches.countRows();
+    if (matchCount > 0) {
       member.strategies.addRows(
-          new AggregationPass(
-              matches, matches.countRows(), groups, group, List.of(member.input), column));
+          new AggregationPass(matches, matchCount, groups, group, List.of(member.input), column));
     }
+    return matchCount;
   }
 }
