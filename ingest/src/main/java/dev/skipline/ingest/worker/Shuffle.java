@@ -174,7 +174,10 @@ public final class Shuffle {
         new SegmentRows(part.projectionId(), segment, rows.countRows(), days, null, null, rows);
     List<StorageNodeInfo> replicas = rankReplicas(segment, state);
     sorts.startTask(
-        () -> sortSegment(segment, source, List.of(part.projectionId()), replicas), context);
+        () ->
+            addSortResult(
+                sortSegment(source, source, List.of(part.projectionId()), replicas, true)),
+        context);
   }
 
   /** Every rewrite reads its sources through this, and thus omits their deleted rows. */
