@@ -181,7 +181,7 @@ public final class BackupRepository {
   }
 
   /** Like {@link #listCheckedBackups}, but every backup with a catalog counts as complete. */
-  List<Listing> listBackups() throws IOException {
+  public List<Listing> listBackups() throws IOException {
     return listBackups(Instant.now());
   }
 
