@@ -20,6 +20,7 @@ import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.sql.RelationName;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +129,22 @@ public final class SessionManager implements AutoCloseable {
         cluster.signalSession(
             new ClusterSessions.SignalRequest(
                 processId, ClusterSessions.Signal.CANCEL, null, secretKey));
+  }
+
+  /** Returns a test for whether the statements that run now have ended and are recorded. */
+  public BooleanSupplier watchRunningStatements() {
+    return history.watchRunning();
+  }
+
+  /** Removes the literals and parameters of finished statements from memory and from the disk. */
+  public void redactStatements() throws IOException {
+    warmUp.deleteSamples();
+    history.redactRecords();
+    streamSessions().forEach(session -> session.activity.redactStatement());
+    synchronized (this) {
+      log.deleteRunning();
+    }
+    log.redactLines();
   }
 
   private synchronized void syncLog() {
