@@ -150,3 +150,57 @@ than the classes under the month scans: it refused 88 to 124 short queries.
 - Overload of disks uses the same detector, but was not measured. Neither were more than four brokers. Brokers do not share their memory queues, so with many
   of them only the nodes' spilling and revocation bound the memory.
 - Cores, task slots, disks and memory still have separate queues on a node. Cores and slots share the statement's size; RPC threads are outside all of them.
+
+## The third design: nodes report their backlog
+
+The detector of waits refused too much, and too late. On the half slice at 300 queries/s it refused 1% with the nodes 23% idle, after 4.9 CPU s each. One request
+that waited on one slow node made a statement overdue, so the cutoff fell as far as 5 ms. On 300 nodes it refused 24% of the short queries.
+
+The failed statements of the next half-slice run showed a second cause that no refusal could cure. Short groupings that needed 80 to 160 CPU ms in all waited 2.4 to 5.8 s
+for an exchange slot. Slots went by arrival, and long tasks held them while the CPU scheduler served them last.
+
+| Option | Verdict |
+|---|---|
+| Refuse behind a statement that has waited too long | Not built. At three times the capacity it admits 12 s of work before a wait reaches 4 s, and then none until that is done. |
+| Brokers add up their own statements | Not built. They would have to guess each other's demand. |
+| **Each node sorts its backlog and reports cutoffs; brokers follow the majority** | Chosen. It sees all brokers, counts no network time, and a slow node has one vote. |
+
+The objection above was the need for right estimates. A scan's progress supplies them. Unlike 8bdeef3f, the prediction leaves out the first 4 ms, reaches 16 times
+the used time instead of 4, and orders by remaining time. The detector, the saturation averages and the guess for a canceled scan's cost are gone.
+
+### What went wrong on the way
+
+- **Least remaining time starves equals.** Of 40 clients that repeated one template, those with estimates from cold code never ran: 35 of 428 timed out, and the rest took 0.3 s. With aging, none of 352
+  failed and all took about 3 s. The detector had refused 2,725 of 3,038 attempts. Levels with interactive statements do not age.
+- **A limit of 5 s of all cores was too high** when later stages and RPC took two thirds of them: scans waited 10 s without a refusal. The limit now follows the measured rate.
+- **Cutoffs by size ignored aging,** under which a slightly smaller arrival still goes last. They now use the aged order. Age also needed a bound, or a statement of
+  minutes would block its group's far smaller ones. Both were found by reading, after a run in which most long statements timed out.
+- **Each stage queued anew.** On the half slice, a keyed grouping waited 5.9 s for a scan of 2 ms and then again for its tasks. Requests now carry the statement's age.
+- **Exchange threads bypassed the queue** if they blocked in every tick, and keyed groupings had no estimate and could count as narrow. Found by reading.
+
+### Measurements
+
+One storage node of 3 cores and 40M rows, with the broker and both drivers on the same 4 cores, learning off, a 15 s client timeout, load average about 100 to 170. The blend ran at 30 queries/s for 48 or 55 s. For 20 s the same user
+added 200 uncached long-range aggregates a second, about three times the capacity. Each column is one run, and the new ones are successive builds.
+
+| | Detector | Detector | Backlog | With aging | With the measured rate | Final |
+|---|---|---|---|---|---|---|
+| Short queries refused | 8 of 1,258 | 16 of 1,116 | 0 of 1,258 | 1 of 1,258 | 1 of 1,116 | 0 of 1,116 |
+| Short queries over 1 s | 5 | 4 | 0 | 3 | 5 | 18 |
+| The blend's long queries that failed | 47 | 33 | 12 | 30 | 26 | 28 |
+| Added queries answered within 10 s, of 3,998 | 793 | 661 | 1,399 | 1,233 | 1,212 | 1,091 |
+| Added queries that timed out | 0 | 0 | 61 | 18 | 74 | 80 |
+| CPU time of failed queries, of all queries' | 37% | 41% | 20% | 19% | 22% | 28% |
+
+In the last column, 15 of the 18 slow queries had mostly waited for the broker, the catalog or the network. Beside another user's 40 clients, the blend's short p99 was 61 to 88 ms in the three later 10 s windows, against 58 to 207 ms with the detector;
+both had over 500 ms in the window that the start of the second driver fell into. After a restart, neither design refused any of 783 queries at 40 queries/s.
+
+On the half slice, 4cc5233b had this design up to the reserved slots, along with other work. At 600 queries/s no short query failed, the short p99 was 500 ms, and 32 of 54,000 queries timed out. Before, 2% failed and the short p99 was 6 s.
+
+### What stands in the way
+
+- **A first start is a real overload.** Without compiled code or samples for a warm-up, the node above refused 14% of the short queries in 30 s (detector: 32 to 38%), and more were slow. On the half slice, 4cc5233b failed 28% of them in the first 30 s, and 3,870 queries timed out in two minutes.
+- **99.9% of short queries within 1 s is missed.** A week's dashboard can cost as much as the scans that cause the overload.
+- **Work that no request is charged for is invisible.** With `skipline.distribution = always` on three nodes of one core, 500 tiny tasks a statement overloaded the RPC threads and the broker. Under both designs most long statements timed out, and short ones took up to 15 s.
+- A statement that times out still leaves nothing for its retry: a node replies once for all days of a scan.
+- Overload of disks, and the last three changes at scale, were not measured.
