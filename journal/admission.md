@@ -192,7 +192,7 @@ added 200 uncached long-range aggregates a second, about three times the capacit
 | Added queries that timed out | 0 | 0 | 61 | 18 | 74 | 80 |
 | CPU time of failed queries, of all queries' | 37% | 41% | 20% | 19% | 22% | 28% |
 
-In the last column, 15 of the 18 slow queries had mostly waited for the broker, the catalog or the network. Beside another user's 40 clients, the blend's short p99 was 61 to 88 ms in the three later 10 s windows, against 58 to 207 ms with the detector;
+In the last column, 14 of the 18 slow queries had mostly waited for the broker, the catalog or the network. Beside another user's 40 clients, the blend's short p99 was 61 to 88 ms in the three later 10 s windows, against 58 to 207 ms with the detector;
 both had over 500 ms in the window that the start of the second driver fell into. After a restart, neither design refused any of 783 queries at 40 queries/s.
 
 On the half slice, 4cc5233b had this design up to the reserved slots, along with other work. At 600 queries/s no short query failed, the short p99 was 500 ms, and 32 of 54,000 queries timed out. Before, 2% failed and the short p99 was 6 s.
