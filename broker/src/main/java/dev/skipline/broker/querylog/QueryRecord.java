@@ -1,8 +1,10 @@
 package dev.skipline.broker.querylog;
 
 import com.google.common.base.Ascii;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.sql.SqlParser;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -42,6 +44,22 @@ public record QueryRecord(
 
   /** Returns a record of bounded size, without parameter values. */
   public QueryRecord abbreviate(int maxTextLength) {
+    return replaceText(Ascii.truncate(text, maxTextLength, "..."));
+  }
+
+  /** Returns a record without literals, comments and parameter values. */
+  public QueryRecord redactValues() {
+    return replaceText(redactText(text, sqlState));
+  }
+
+  /** An unknown column may be a value in the wrong quotes, so nothing of such a text is kept. */
+  static String redactText(String text, @Nullable String sqlState) {
+    return SqlState.UNDEFINED_COLUMN.getCode().equals(sqlState)
+        ? "?"
+        : SqlParser.redactLiterals(text);
+  }
+
+  private QueryRecord replaceText(String newText) {
     return new QueryRecord(
         startTime,
         elapsedNanos,
@@ -50,7 +68,7 @@ public record QueryRecord(
         clientHost,
         workloadGroup,
         applicationName,
-        Ascii.truncate(text, maxTextLength, "..."),
+        newText,
         List.of(),
         sqlState,
         loadVersion,

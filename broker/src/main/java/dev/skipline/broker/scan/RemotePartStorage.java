@@ -11,6 +11,7 @@ import dev.skipline.broker.read.PartStorage;
 import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.read.SharedCache;
 import dev.skipline.broker.routing.Router;
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.planner.access.ScanTask;
@@ -71,6 +72,7 @@ public final class RemotePartStorage implements PartStorage {
                       default -> ((ColumnSynopses) value).byteCount();
                     })
             .build();
+    ErasableCaches.registerCache(cache, Cache::invalidateAll);
   }
 
   public Router getRouter() {

@@ -137,6 +137,14 @@ public sealed interface SchemaChange {
   @Tag(100)
   record TruncateTable(long tableId, long loadVersion) implements SchemaChange {}
 
+  /**
+   * Begins to erase every row that was removed from the table, and purges its removals.
+   *
+   * @param loadVersion it fails if rows were restored after this, since its predicate missed them
+   */
+  @Tag(135)
+  record BeginErasure(long tableId, long loadVersion) implements SchemaChange {}
+
   /** Ends an HTTP token of a user. Needs {@link RevokedTokens#FEATURE_LEVEL}. */
   @Tag(150)
   record RevokeToken(String userName, RevokedTokens.TokenId token) implements SchemaChange {}
