@@ -52,7 +52,7 @@ public final class Learner implements AutoCloseable {
     Benefits benefits = new Benefits(log);
     createAdvisor = () -> new Advisor(catalog, new TableSampler(client), log, benefits);
     advisor = createAdvisor.get();
-    LearnedBuilder builder = new LearnedBuilder(catalog, client, context, benefits);
+    LearnedBuilder builder = new LearnedBuilder(catalog, client, context, benefits, log);
     threads =
         List.of(
             startLoop("learning-advisor", benefits::applyDecay, this::adviseTable),

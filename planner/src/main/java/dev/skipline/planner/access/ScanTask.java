@@ -7,6 +7,8 @@ import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.Part;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +85,16 @@ public record ScanTask(
       }
     }
     return groups.toIntArray();
+  }
+
+  public static int countDays(List<ScanTask> tasks) {
+    IntSet days = new IntOpenHashSet();
+    for (ScanTask task : tasks) {
+      if (task.part.day() != Part.NO_DAY && !Part.isStrayDay(task.part.day())) {
+        days.add(task.part.day());
+      }
+    }
+    return days.size();
   }
 
   public static long sumRows(List<ScanTask> tasks) {
