@@ -267,6 +267,47 @@ class DeleteTest extends SqlTestBase {
   }
 
   @Test
+  void usingMayBeIndependentOfTheTarget() throws SQLException {
+    executeSql(
+        "CREATE TABLE flagged AS SELECT i AS id FROM generate_series(1, 9) i; CREATE TABLE flags AS SELECT true AS is_set");
+    assertThat(countChanges("DELETE FROM flagged USING flags WHERE NOT is_set")).isZero();
+    assertThat(countChanges("DELETE FROM flagged USING generate_series(1, 0) g")).isZero();
+    assertThat(countChanges("DELETE FROM flagged USING flags")).isEqualTo(9);
+  }
+
+  @Test
+  void moveFailsIfItsCopyLacksOrRepeatsRows() throws Exception {
+    executeSql(
+        "CREATE TABLE source AS SELECT i AS id FROM generate_series(1, 9) i; CREATE TABLE archive (id int)");
+    String copy = "BEGIN; INSERT INTO archive SELECT * FROM source WHERE id > 5";
+    try (Connection other = cluster.connect()) {
+      for (String condition : List.of("id > 5", "id > (SELECT 5)")) {
+        for (String conflict :
+            List.of(
+                "INSERT INTO source VALUES (50)",
+                "DELETE FROM source WHERE id > 5",
+                "RESTORE REMOVAL ")) {
+          executeSql(copy);
+          TestCluster.executeSql(
+              other,
+              conflict.startsWith("RESTORE") ? conflict + findLastRemoval("source") : conflict);
+          assertFails(admin, "40001", "DELETE FROM source WHERE " + condition);
+          executeSql("ROLLBACK");
+        }
+      }
+      executeSql(copy);
+      TestCluster.executeSql(other, "INSERT INTO source VALUES (0)");
+      executeSql("INSERT INTO source VALUES (-1); DELETE FROM source WHERE id = 1");
+      assertThat(countChanges("DELETE FROM source WHERE id > 5")).isEqualTo(6);
+      TestCluster.executeSql(other, "INSERT INTO source VALUES (60)");
+      executeSql("COMMIT; INSERT INTO archive SELECT * FROM source WHERE id = 0");
+      assertThat(queryRows("SELECT count(*) FROM archive")).containsExactly("7");
+      TestCluster.executeSql(other, "INSERT INTO source VALUES (70)");
+      assertThat(countChanges("DELETE FROM source WHERE id > 5")).isEqualTo(2);
+    }
+  }
+
+  @Test
   void needsDeletePrivilegeAndSelectOnItsConditions() throws SQLException {
     createCalls("guarded", 30);
     executeSql("CREATE ROLE cleaner; GRANT SELECT (id) ON guarded TO cleaner; SET ROLE cleaner");
