@@ -62,6 +62,11 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
+  public void checkMove(TableSchema table) {
+    catalog.checkMove(table);
+  }
+
+  @Override
   public int getStagedCount() {
     return catalog.getStepCount();
   }

@@ -7,6 +7,7 @@ import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CommitSplitter;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.error.SqlException;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
 
 /**
  * One session's view of the catalog: the committed state, its {@link TemporaryTables}, and the
@@ -101,6 +103,32 @@ public final class SessionCatalog implements Catalog {
             - countRows(replaySteps(base, copy.stepCount).getTable(table.id()));
     return new CatalogCommand.CheckTable(
         table.id(), table.epoch(), copy.loadVersion, copy.rowCount + ownRowCountChange);
+  }
+
+  /** Checks the same for a move by DELETE, which tolerates later loads that keep all their rows. */
+  public synchronized void checkMove(TableSchema table) {
+    Copy copy = copiesByTable.get(table.id());
+    if (copy == null || table.isTemporary()) {
+      return;
+    }
+    CatalogState base = client.getCachedState();
+    PSortedMap<String, LoadRecord> ownLoads = applySteps(base).getLoads(table.id());
+    long expectedRowCount = copy.rowCount;
+    boolean hasConflict = false;
+    for (LoadRecord load : base.getLoads(table.id()).values()) {
+      if (!load.removed() && load.loadVersion() > copy.loadVersion) {
+        expectedRowCount += load.rowCount();
+        hasConflict |= ownLoads.getOrDefault(load.loadId(), load).countDeletedRows() > 0;
+      }
+      hasConflict |= load.restoreVersion() > copy.loadVersion;
+    }
+    if (hasConflict
+        || expectedRowCount != countRows(replaySteps(base, copy.stepCount).getTable(table.id()))) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "after this transaction copied table \"%s\", another one has removed or restored rows, or added rows that this one deletes; repeat the transaction",
+          table.name());
+    }
   }
 
   private boolean isStaging() {

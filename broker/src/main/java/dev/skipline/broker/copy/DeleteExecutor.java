@@ -73,8 +73,11 @@ public final class DeleteExecutor {
     return pass -> pass.bindQuery(createQuery(List.of(Node.NULL), from, delete.where()));
   }
 
-  /** Binds the stored values of {@code keyColumns}, once for each matching row. */
-  private BoundQuery bindKeys(List<Column> keyColumns, BindContext pass) {
+  /**
+   * Returns the binder of the stored values of {@code keyColumns}, once for each matching row. All
+   * passes share one syntax tree, since the result of a subquery is found by its node's identity.
+   */
+  private Function<BindContext, BoundQuery> createKeyBinder(List<Column> keyColumns) {
     FromItem using = delete.using();
     Node condition =
         using == null
@@ -82,14 +85,16 @@ public final class DeleteExecutor {
             : new Node.Subquery(
                 Node.SubqueryKind.EXISTS, createQuery(List.of(Node.NULL), using, delete.where()));
     if (keyColumns.isEmpty()) {
-      return pass.bindQuery(createQuery(List.of(Node.ofString("")), target, condition));
+      Query query = createQuery(List.of(Node.ofString("")), target, condition);
+      return pass -> pass.bindQuery(query);
     }
     String qualifier = requireNonNullElse(delete.alias(), delete.table().name());
     List<Node> keys =
         keyColumns.stream()
             .<Node>map(column -> new Node.ColumnName(qualifier, column.name()))
             .toList();
-    return AssignmentBinder.bindRows(createQuery(keys, target, condition), keyColumns, true, pass);
+    Query query = createQuery(keys, target, condition);
+    return pass -> AssignmentBinder.bindRows(query, keyColumns, true, pass);
   }
 
   private static Query createQuery(List<Node> values, FromItem from, @Nullable Node where) {
@@ -115,10 +120,18 @@ public final class DeleteExecutor {
     if (delete.readsRows()) {
       var _ = processor.checkQuery(createBinder(), parameters);
     }
-    boolean retainsRows = !delete.purges();
     if (delete.purges()) {
       stageErasure(statement, transaction);
     }
+    long rowCount = stageDeletion(parameters, context, transaction);
+    statement.getDatabase().checkMove(table);
+    statement.addRows(rowCount);
+    return rowCount;
+  }
+
+  private long stageDeletion(
+      List<Constant> parameters, QueryContext context, Transaction transaction) {
+    boolean retainsRows = !delete.purges();
     List<Expression> rowConditions = new ArrayList<>();
     Set<String> keyNames = new HashSet<>();
     boolean needsKeys = delete.using() != null;
@@ -142,8 +155,7 @@ public final class DeleteExecutor {
     try (MatchedKeys keys = new MatchedKeys(keyColumns, context.getMemory())) {
       RowDeletion deletion;
       if (needsKeys) {
-        readKeys(
-            processor.planQuery(pass -> bindKeys(keyColumns, pass), parameters), keys, context);
+        readKeys(processor.planQuery(createKeyBinder(keyColumns), parameters), keys, context);
         if (keys.getRowCount() == 0) {
           return 0;
         }
@@ -158,9 +170,7 @@ public final class DeleteExecutor {
             new RowDeletion(
                 RowSelector.ofFilter(FilterTranslator.translate(predicate)), null, retainsRows);
       }
-      long rowCount = transaction.stageDeletion(table, deletion, context);
-      statement.addRows(rowCount);
-      return rowCount;
+      return transaction.stageDeletion(table, deletion, context);
     }
   }
 

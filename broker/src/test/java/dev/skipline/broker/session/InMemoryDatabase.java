@@ -297,6 +297,11 @@ final class InMemoryDatabase implements SessionDatabase {
   }
 
   @Override
+  public void checkMove(TableSchema table) {
+    throw new UnsupportedOperationException("checkMove");
+  }
+
+  @Override
   public void recordCopy(Table table, long loadVersion) {
     throw new UnsupportedOperationException("recordCopy");
   }

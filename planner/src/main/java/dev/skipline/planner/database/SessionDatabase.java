@@ -29,6 +29,12 @@ public interface SessionDatabase extends Database {
    */
   void recordCopy(Table table, long loadVersion);
 
+  /**
+   * Call after a DELETE. Throws 40001 if the transaction has copied {@code table}, and another one
+   * has since added rows that this one deletes, or has removed or restored any.
+   */
+  void checkMove(TableSchema table);
+
   int getStagedCount();
 
   /** Returns the table that the latest staged change has created. */
