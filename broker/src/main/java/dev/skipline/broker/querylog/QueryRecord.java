@@ -33,6 +33,10 @@ public record QueryRecord(
   public static final String SUCCESS = "00000";
   private static final long SLOW_STATEMENT_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** The errors of a value without single quotes, which no redaction can tell from a name. */
+  private static final List<SqlState> UNQUOTED_VALUE_STATES =
+      List.of(SqlState.SYNTAX_ERROR, SqlState.UNDEFINED_COLUMN, SqlState.UNDEFINED_TABLE);
+
   /** Returns whether the times of its stages are worth their space in the log and the history. */
   public boolean isSlow() {
     return elapsedNanos >= SLOW_STATEMENT_NANOS;
@@ -52,9 +56,8 @@ public record QueryRecord(
     return replaceText(redactText(text, sqlState));
   }
 
-  /** An unknown column may be a value in the wrong quotes, so nothing of such a text is kept. */
   static String redactText(String text, @Nullable String sqlState) {
-    return SqlState.UNDEFINED_COLUMN.getCode().equals(sqlState)
+    return UNQUOTED_VALUE_STATES.stream().anyMatch(state -> state.getCode().equals(sqlState))
         ? "?"
         : SqlParser.redactLiterals(text);
   }

@@ -159,6 +159,15 @@ class QueryLogTest {
   }
 
   @Test
+  void redactionKeepsNothingOfAStatementThatMayHaveAnUnquotedValue() {
+    assertThat(QueryRecord.redactText("4711,Ann Smith,Larnaca", "42601")).isEqualTo("?");
+    assertThat(QueryRecord.redactText("SELECT * FROM t WHERE login = ann.smith", "42P01"))
+        .isEqualTo("?");
+    assertThat(QueryRecord.redactText("SELECT * FROM t WHERE login = 'ann'", "42501"))
+        .isEqualTo("SELECT * FROM t WHERE login = ?");
+  }
+
+  @Test
   void redactionCoversRotatedPendingAndIncompleteLines() throws IOException {
     try (QueryLog log = openLog(1 << 20)) {
       log.appendRecord(createRecord("SELECT rotated, 'secret' -- secret"));

@@ -142,6 +142,15 @@ class IndexSelectorTest {
   }
 
   @Test
+  void templateEndsOnceItsColumnIsAClusterKey() {
+    var template = new LookupTemplate(1, ACCOUNT, List.of(AMOUNT));
+    assertThat(template.fitsSchema(table.schema())).isTrue();
+    TableSchema clustered =
+        table.schema().copyWith(copy -> copy.clusterColumnIds = List.of(AMOUNT.column()));
+    assertThat(template.fitsSchema(clustered)).isFalse();
+  }
+
+  @Test
   void indexNeedsRareKeysAndMustRepayItsBuild() {
     addQueries(100, 1000, createTemplate(KIND));
     addQueries(100, 1000, createTemplate(ACCOUNT));

@@ -77,7 +77,10 @@ public record LookupTemplate(long tableId, ColumnReference key, List<ColumnRefer
 
   @Override
   public boolean fitsSchema(TableSchema schema) {
-    return schema.hasColumns(List.of(key)) && schema.hasColumns(columns);
+    // No index has a template with a cluster key, so the advisor would build one after another.
+    return schema.hasColumns(List.of(key))
+        && schema.hasColumns(columns)
+        && equals(of(schema, createIndex()));
   }
 
   @Override
