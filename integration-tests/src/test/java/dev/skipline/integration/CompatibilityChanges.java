@@ -97,6 +97,16 @@ final class CompatibilityChanges {
                   "SELECT max_rows_read, max_rows_returned FROM system.workload_groups WHERE name = '%s'"
                       .formatted(schema)))
           .containsExactly("9000000000|10");
+      assertThat(
+              cluster.queryRows(
+                  "SELECT state, id FROM system.erasures, %1$s.erased WHERE table_name = '%1$s.erased' ORDER BY id"
+                      .formatted(schema)))
+          .containsExactly("complete|1", "complete|3");
+      assertThat(
+              cluster.queryRows(
+                  "SELECT row_count FROM system.removals WHERE table_name = '%s.orders' AND cause = 'delete'"
+                      .formatted(schema)))
+          .containsExactly("1");
       try (Connection connection = connectToSchema(cluster, schema)) {
         assertThat(TestCluster.queryRows(connection, ORDERS_QUERY))
             .containsExactly(

@@ -31,7 +31,7 @@ class CompatibilityTest {
     "0.1.0.tar.zst, 1, 5",
     "protocol-2.tar.zst, 2, 5",
     "protocol-4.tar.zst, 4, 6",
-    "protocol-5.tar.zst, 5, 20"
+    "protocol-5.tar.zst, 5, 28"
   })
   void opensArchivedDataDirectory(String archiveName, int protocolVersion, String loadVersion)
       throws Exception {
