@@ -25,6 +25,7 @@ The search did not decode segments, which `ErasureTest` does.
 | N332 | After an erasure in a cluster with a learned rollup by `date_trunc`, `backup create` crashed, as would any command that replays those catalog entries. | The search for literals compiled the rollup's keys, which needs the vector module. It also made the effect of an entry depend on the function library. It now reads only the syntax tree. | `LiteralsTest` |
 | N333 | A statement with a syntax error or an unknown table kept its unquoted values in the redacted query log. psql sends rows that way after a failed `COPY`. | Such a statement becomes `?`, as one with an unknown column did. Found by reading. | `QueryLogTest` |
 | N334 | After a change of `cluster_by`, the advisor built one index 20 times. This is older than `DELETE`. | Logged templates still named the new cluster key, which the template of no index has. They no longer fit the schema. | `IndexSelectorTest` |
+| N335 | `DELETE` failed with `40001` as long as a base part had more loads than an index or rollup part of its day. | It replaced the projection parts of the loads that lost rows, and the catalog requires those of all loads of a replaced base part. An existing test hit this by the timing of compaction; the random changes did not. | `DeleteTest` |
 
 Each test was seen to fail without its fix.
 

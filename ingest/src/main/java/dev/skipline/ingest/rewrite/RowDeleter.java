@@ -201,14 +201,20 @@ public final class RowDeleter {
     /** All base parts of the day after the deletion. */
     List<Part> baseParts = List.of();
 
+    /** The loads of the base parts among {@link #removedParts}. */
+    private final Set<Long> replacedLoads = new HashSet<>();
+
     private final Map<FileId, DeletionVector> vectorsByPart = new HashMap<>();
 
     DayDeletion(int day) {
       this.day = day;
     }
 
+    /** The catalog requires new projection parts for every load of a replaced base part. */
     boolean isAffected(Part part) {
-      return !Collections.disjoint(part.loadNumbers(), rowCountsByLoad.keySet());
+      return !Collections.disjoint(
+          part.loadNumbers(),
+          part.projectionId() == Projection.BASE_ID ? rowCountsByLoad.keySet() : replacedLoads);
     }
 
     private DeletionVector getVector(Part part) {
@@ -238,6 +244,7 @@ public final class RowDeleter {
       Set<Long> emptyLoads = findEmptyLoads(masked);
       baseParts = masked.stream().map(part -> part.withoutLoads(emptyLoads)).toList();
       original.stream().filter(this::isAffected).forEach(removedParts::add);
+      replacedLoads.addAll(Part.collectLoadNumbers(removedParts));
       masked.stream()
           .filter(this::isAffected)
           .forEach(part -> addedParts.add(part.withoutLoads(emptyLoads)));

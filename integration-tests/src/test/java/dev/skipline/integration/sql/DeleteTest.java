@@ -219,6 +219,24 @@ class DeleteTest extends SqlTestBase {
   }
 
   @Test
+  void basePartMayHaveMoreLoadsThanThePartsOfItsProjections() throws Exception {
+    executeSql("CREATE TABLE uneven (at timestamptz, id int, tower int, number text)");
+    for (int load = 1; load <= 8; load++) {
+      loadRows("uneven", "l" + load, 1000 * load, 1000 * load + 99);
+      if (load == 4) {
+        // These begin with one part, so the base layout alone reaches eight and is merged.
+        executeSql(
+            "CREATE INDEX ON uneven (number) INCLUDE (tower); CREATE MATERIALIZED VIEW uneven_towers AS SELECT tower, count(*), max(id) FROM uneven GROUP BY 1");
+      }
+    }
+    cluster.waitUntilResult(
+        "SELECT max(load_count) > 4 FROM system.parts WHERE table_name = 'uneven' AND projection_name IS NULL",
+        "t");
+    assertThat(countChanges("DELETE FROM uneven WHERE id = 1007 OR id / 1000 = 6")).isEqualTo(101);
+    assertRowCount("uneven", 699);
+  }
+
+  @Test
   void strayRowsAndRowsWithoutTimeAreDeletedToo() throws SQLException {
     createCalls("late", 3000);
     executeSql(
