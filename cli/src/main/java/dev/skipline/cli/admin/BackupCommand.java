@@ -252,7 +252,7 @@ public final class BackupCommand {
       BackupRepository repository = new BackupRepository(store);
       Listing backup = repository.selectBackup(name);
       BackupContents contents = repository.readContents(backup.name());
-      if (backup.holdsErasedRows(repository.listCheckedBackups())) {
+      if (backup.holdsErasedRows(repository.listBackups())) {
         System.err.println(
             "Backup "
                 + backup.name()
