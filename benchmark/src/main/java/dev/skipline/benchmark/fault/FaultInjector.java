@@ -1,6 +1,7 @@
 package dev.skipline.benchmark.fault;
 
 import dev.skipline.benchmark.history.HistoryEntry;
+import dev.skipline.benchmark.history.HistoryRecorder;
 import dev.skipline.server.node.Role;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import java.util.SplittableRandom;
 /** Injects the faults of one episode, lists them, and lifts them again. */
 final class FaultInjector {
   private final VirtualCluster cluster;
+  private final HistoryRecorder recorder;
   private final SplittableRandom random;
   private final VirtualHost leader;
   private final List<String> faults = new ArrayList<>();
@@ -25,7 +27,9 @@ final class FaultInjector {
     void run() throws IOException;
   }
 
-  FaultInjector(VirtualCluster cluster, SplittableRandom random) throws SQLException {
+  FaultInjector(VirtualCluster cluster, HistoryRecorder recorder, SplittableRandom random)
+      throws SQLException {
+    this.recorder = recorder;
     this.cluster = cluster;
     this.random = random;
     leader = cluster.findLeader();
@@ -33,6 +37,10 @@ final class FaultInjector {
 
   VirtualCluster getCluster() {
     return cluster;
+  }
+
+  HistoryRecorder getRecorder() {
+    return recorder;
   }
 
   /** The catalog leader at the start of the episode. */

@@ -41,6 +41,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private Path outputDirectory;
 
   @Mixin private RecordingOptions options;
+  @Mixin private ClusterOptions clusterOptions;
 
   @Option(
       names = "--rounds",
@@ -65,14 +66,15 @@ public final class FaultsCommand implements Callable<Integer> {
     Subprocesses.runProgram("faketime", "-f", "+1", "true");
     Path directory = Files.createDirectories(outputDirectory).toAbsolutePath();
     Path historyFile = directory.resolve("history.jsonl");
-    VirtualCluster cluster = new VirtualCluster(directory);
+    VirtualCluster cluster = new VirtualCluster(directory, clusterOptions);
     EventTable table = options.createTable("events");
     try (HistoryFile history = new HistoryFile(historyFile, table)) {
-      startAllHosts(cluster);
-      HistoryRecorder recorder =
-          new HistoryRecorder(cluster.listUrls(), table, history, options.getRate());
+      cluster.startAllHosts();
+      HistoryRecorder recorder = new HistoryRecorder(cluster.listUrls(), table, history, options);
       recorder.recordDuring(
-          _ -> runRounds(cluster, history), _ -> recorder.cycleLearning(), recorder::runReports);
+          _ -> runRounds(cluster, history, recorder),
+          _ -> recorder.cycleLearning(),
+          recorder::runReports);
 
       try {
         cluster.awaitZoneSpread();
@@ -114,7 +116,7 @@ public final class FaultsCommand implements Callable<Integer> {
     return new ProcessBuilder(command).inheritIO().start().waitFor();
   }
 
-  private void runRounds(VirtualCluster cluster, HistoryFile history)
+  private void runRounds(VirtualCluster cluster, HistoryFile history, HistoryRecorder recorder)
       throws IOException, SQLException, InterruptedException {
     SplittableRandom random = new SplittableRandom(options.getSeed());
     for (int round = 0; round < roundCount; round++) {
@@ -126,7 +128,7 @@ public final class FaultsCommand implements Callable<Integer> {
       cluster.backUpCatalog();
       Collections.shuffle(scenarios, random);
       for (Scenario scenario : scenarios) {
-        FaultInjector injector = new FaultInjector(cluster, random.split());
+        FaultInjector injector = new FaultInjector(cluster, recorder, random.split());
         try {
           runEpisode(scenario, injector, history);
         } catch (TimeoutException failure) {
@@ -152,7 +154,7 @@ public final class FaultsCommand implements Callable<Integer> {
       }
     }
     long endMicros = history.getMicros();
-    startAllHosts(injector.getCluster());
+    injector.getCluster().startAllHosts();
     history.appendEntry(
         new HistoryEntry.Episode(
             startMicros,
@@ -168,13 +170,5 @@ public final class FaultsCommand implements Callable<Integer> {
         scenario,
         injector.listFaults(),
         (history.getMicros() - endMicros) / 1e6);
-  }
-
-  private static void startAllHosts(VirtualCluster cluster)
-      throws IOException, InterruptedException, TimeoutException {
-    for (VirtualHost host : cluster.listHosts()) {
-      cluster.startHost(host);
-    }
-    cluster.awaitRecovery(List.of());
   }
 }

@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 
 /**
  * The combinations of faults. Each starts from a fully replicated cluster and destroys data on at
@@ -63,6 +64,11 @@ enum Scenario {
   FILL_CATALOG_DISK(false),
   /** Every copy of the learned files is damaged. They can be computed again, so no query fails. */
   LOSE_LEARNED_FILES(true),
+  /** The leader dies with as many other members as leave a majority. */
+  KILL_CATALOG_MINORITY(true),
+  /** The same members are cut off together with a broker, which must not answer from them. */
+  ISOLATE_CATALOG_MINORITY(true),
+  BACK_UP_AND_RESTORE(true),
   /** Three faults of different kinds on any nodes, a few seconds apart. */
   MIXED(false);
 
@@ -218,8 +224,23 @@ enum Scenario {
         injector.fillDisk(injector.sampleHost(BROKER));
       }
       case LOSE_LEARNED_FILES -> injector.damageAllCopies(cluster.awaitLearnedFiles());
+      case KILL_CATALOG_MINORITY -> injector.killHosts(sampleMinority(injector).toList());
+      case ISOLATE_CATALOG_MINORITY ->
+          injector.isolateHosts(
+              Stream.concat(sampleMinority(injector), Stream.of(injector.sampleHost(BROKER)))
+                  .toList());
+      case BACK_UP_AND_RESTORE -> BackupEpisode.injectFaults(injector);
       case MIXED -> injectMixedFaults(injector);
     }
+  }
+
+  /** Draws the largest minority of the catalog members, beginning with the leader. */
+  private static Stream<VirtualHost> sampleMinority(FaultInjector injector) {
+    int memberCount = injector.getCluster().listHosts(CATALOG).size();
+    return Stream.concat(
+            Stream.of(injector.getLeader()), injector.sampleHosts(CATALOG, memberCount).stream())
+        .distinct()
+        .limit((memberCount - 1) / 2);
   }
 
   private static void restoreCatalog(FaultInjector injector)

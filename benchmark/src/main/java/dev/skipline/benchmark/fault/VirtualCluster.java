@@ -30,7 +30,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Three catalog members, two brokers and, at first, six storage nodes on virtual hosts. */
+/** Catalog members, brokers and storage nodes on virtual hosts. */
 final class VirtualCluster {
   static final int SQL_PORT = 5433;
 
@@ -41,15 +41,17 @@ final class VirtualCluster {
       LIVE_FILES + " UNION ALL SELECT file_id, file_id FROM system.retained_files";
 
   private static final int REPLICA_COUNT = 3;
-  private static final int INITIAL_STORAGE_HOST_COUNT = 6;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
 
-  private final VirtualNetwork network = new VirtualNetwork();
+  private final VirtualNetwork network;
   private final List<VirtualHost> hosts = new ArrayList<>();
   private final String password = UUID.randomUUID().toString();
   private final String secret = UUID.randomUUID().toString();
   private final Path outputDirectory;
-  private int storageHostCount = INITIAL_STORAGE_HOST_COUNT;
+  private final String namePrefix;
+  private final int heapMebibytes;
+  private final Multiset<Role> hostCounts = HashMultiset.create();
+  private int restoreTargetCount;
 
   /** Describes what the cluster has yet to do, if anything. */
   @FunctionalInterface
@@ -59,21 +61,47 @@ final class VirtualCluster {
 
   private long lastRestoreNanos = System.nanoTime();
 
-  VirtualCluster(Path outputDirectory) throws IOException {
+  VirtualCluster(Path outputDirectory, ClusterOptions options) throws IOException {
+    this(
+        outputDirectory,
+        new VirtualNetwork(),
+        "",
+        options.getHostCounts(),
+        options.getHeapMebibytes());
+  }
+
+  private VirtualCluster(
+      Path outputDirectory,
+      VirtualNetwork network,
+      String namePrefix,
+      Map<Role, Integer> initialHostCounts,
+      int heapMebibytes)
+      throws IOException {
     this.outputDirectory = outputDirectory;
+    this.network = network;
+    this.namePrefix = namePrefix;
+    this.heapMebibytes = heapMebibytes;
     for (Role role : Role.values()) {
-      int hostCount =
-          switch (role) {
-            case CATALOG -> 3;
-            case BROKER -> 2;
-            case STORAGE -> INITIAL_STORAGE_HOST_COUNT;
-          };
-      for (int number = 1; number <= hostCount; number++) {
-        hosts.add(
-            new VirtualHost(
-                role, number, "zone-" + ((number - 1) % 3 + 1), outputDirectory, network));
+      for (int index = 0; index < initialHostCounts.getOrDefault(role, 0); index++) {
+        addHost(role, "zone-" + (index % 3 + 1));
       }
     }
+  }
+
+  /** Returns a new cluster on the same network that can spare a storage node. It is not started. */
+  VirtualCluster createRestoreTarget() throws IOException {
+    return new VirtualCluster(
+        outputDirectory,
+        network,
+        "r" + ++restoreTargetCount + "-",
+        Map.of(Role.CATALOG, 1, Role.BROKER, 1, Role.STORAGE, REPLICA_COUNT + 1),
+        heapMebibytes);
+  }
+
+  private VirtualHost addHost(Role role, String zone) throws IOException {
+    String name = namePrefix + role + "-" + (hostCounts.add(role, 1) + 1);
+    hosts.add(new VirtualHost(role, name, zone, outputDirectory, network));
+    return hosts.getLast();
   }
 
   VirtualNetwork getNetwork() {
@@ -100,7 +128,16 @@ final class VirtualCluster {
   void startHost(VirtualHost host) throws IOException {
     host.startProcess(
         getCatalogAddresses(),
+        heapMebibytes,
         Map.of("SKIPLINE_SECRET", secret, "SKIPLINE_ADMIN_PASSWORD", password));
+  }
+
+  /** Starts the hosts that are down, and waits for the recovery. */
+  void startAllHosts() throws IOException, InterruptedException, TimeoutException {
+    for (VirtualHost host : hosts) {
+      startHost(host);
+    }
+    awaitRecovery(List.of());
   }
 
   private String getCatalogAddresses() {
@@ -112,16 +149,14 @@ final class VirtualCluster {
   /** Starts a storage node with an empty disk at a new address, and waits until it has joined. */
   VirtualHost addStorageHost(String zone)
       throws IOException, InterruptedException, TimeoutException {
-    VirtualHost host =
-        new VirtualHost(Role.STORAGE, ++storageHostCount, zone, outputDirectory, network);
-    hosts.add(host);
+    VirtualHost host = addHost(Role.STORAGE, zone);
     startHost(host);
     awaitRecovery(List.of());
     return host;
   }
 
   void startDraining(VirtualHost host) throws IOException, SQLException {
-    runAdminCommand("drain", findNodeId(host).orElseThrow());
+    runCommand("admin", "drain", findNodeId(host).orElseThrow());
   }
 
   /** Waits until the catalog has removed a draining node, and stops it for good. */
@@ -143,14 +178,16 @@ final class VirtualCluster {
   }
 
   void backUpCatalog() throws IOException {
-    runAdminCommand("backup", getBackupFile());
+    runCommand("admin", "backup", getBackupFile());
   }
 
   /** Repeats the command while the new members or the storage nodes are not ready for it. */
   void restoreCatalog(boolean usesBackup) throws InterruptedException, TimeoutException {
     waitUntil(() -> {
-      runAdminCommand(
-          usesBackup ? new String[] {"restore", getBackupFile()} : new String[] {"restore"});
+      runCommand(
+          usesBackup
+              ? new String[] {"admin", "restore", getBackupFile()}
+              : new String[] {"admin", "restore"});
       return Optional.empty();
     });
     lastRestoreNanos = System.nanoTime();
@@ -166,16 +203,20 @@ final class VirtualCluster {
     return outputDirectory.resolve("catalog-backup").toString();
   }
 
-  private void runAdminCommand(String... arguments) throws IOException {
+  String getBackupLocation() {
+    return outputDirectory.resolve("backups").toString();
+  }
+
+  /** Runs a {@code skipline} command against this cluster, and returns its output. */
+  String runCommand(String... arguments) throws IOException {
     Path secretFile = Files.writeString(outputDirectory.resolve("secret"), secret);
     List<String> command =
         JavaCommands.buildCommand(
             List.of("-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"), Main.class);
-    command.add("admin");
     Collections.addAll(command, arguments);
     Collections.addAll(
         command, "--catalog=" + getCatalogAddresses(), "--secret-file=" + secretFile);
-    Subprocesses.runProgram(command.toArray());
+    return Subprocesses.runProgram(command.toArray());
   }
 
   VirtualHost findLeader() throws SQLException {

@@ -24,10 +24,10 @@ final class VirtualHost {
   private final VirtualDisk disk;
   private @Nullable Process process;
 
-  VirtualHost(Role role, int number, String zone, Path outputDirectory, VirtualNetwork network)
+  VirtualHost(Role role, String name, String zone, Path outputDirectory, VirtualNetwork network)
       throws IOException {
     this.role = role;
-    name = role + "-" + number;
+    this.name = name;
     this.zone = zone;
     address = network.addHost(name);
     directory = outputDirectory.resolve(name);
@@ -56,7 +56,8 @@ final class VirtualHost {
   }
 
   /** Does nothing if the process is running. */
-  void startProcess(String catalogAddresses, Map<String, String> secrets) throws IOException {
+  void startProcess(String catalogAddresses, int heapMebibytes, Map<String, String> secrets)
+      throws IOException {
     if (isRunning()) {
       return;
     }
@@ -65,7 +66,7 @@ final class VirtualHost {
     command.addAll(
         JavaCommands.buildCommand(
             List.of(
-                "-Xmx640m",
+                "-Xmx" + heapMebibytes + "m",
                 "-XX:ActiveProcessorCount=2",
                 "-XX:TieredStopAtLevel=" + (role == Role.CATALOG ? 1 : 4),
                 role == Role.BROKER ? "-XX:+UseZGC" : "-XX:+UseG1GC",

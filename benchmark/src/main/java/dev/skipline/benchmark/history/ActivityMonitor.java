@@ -68,7 +68,7 @@ final class ActivityMonitor {
         new HashSet<>(
             executeSql(
                 connection,
-                "SELECT %s, pid, start_time FROM system.queries WHERE state = 'finished' AND query LIKE 'SELECT load_version()%% FROM %s WHERE%%'"
+                "SELECT %s, pid, start_time FROM system.queries WHERE state = 'finished' AND query LIKE 'SELECT load_version()%% FROM %s%% WHERE%%'"
                     .formatted(conditions, context.table().name())));
     for (var query : Sets.difference(queries, countedQueries)) {
       for (int column = 0; column < QUERY_FEATURES.size(); column++) {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -28,6 +29,7 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
   private static final int SAMPLED_GROUP_COUNT = 2000;
   private static final int SKIPPED_ROW_COUNT = 50;
   private static final int DEVICE_MODULUS = 130_000;
+  private static final int LABEL_COUNT = 15_000;
   private static final long QUOTIENT_DIVIDEND = 1L << 44;
   private static final long AMOUNT_STEP = 1L << 32;
   private static final int LOCAL_OFFSET_SECONDS = 19_800;
@@ -82,7 +84,9 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     /** Totals of the pairs of rows of one account and category: a partitioned join. */
     ACCOUNT_PAIRS,
     /** Totals of all but the rows with the least tokens: a sort by range. */
-    LATER_TOKENS
+    LATER_TOKENS,
+    /** Up to {@code LABEL_COUNT + key} strings that every node repeats: a merge tree. */
+    DISTINCT_LABELS
   }
 
   /** Totals of each load's retained rows. */
@@ -94,6 +98,28 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
   /** Totals of each load's rows that retention may remove at any time. */
   static EventQuery ofExpiredRows(EventTable table) {
     return new EventQuery(0, table.getOldestSecond(), Selection.ALL, 0, Shape.BY_LOAD);
+  }
+
+  /** Totals that the declared rollup has. */
+  static EventQuery ofCategoryTotals(EventTable table) {
+    return new EventQuery(
+        table.getOldestSecond(), table.getEndSecond(), Selection.ALL, 0, Shape.BY_CATEGORY);
+  }
+
+  /** The retained rows of one key. */
+  static EventQuery ofKey(EventTable table, Selection selection, long key) {
+    return new EventQuery(
+        table.getOldestSecond(), table.getEndSecond(), selection, key, Shape.ALL_ROWS);
+  }
+
+  /** Draws a distinct count whose partial results 16 or more storage nodes combine in a tree. */
+  static EventQuery sampleDistinctLabels(EventTable table, SplittableRandom random) {
+    return new EventQuery(
+        table.getOldestSecond(),
+        table.getEndSecond(),
+        Selection.ALL,
+        random.nextInt(LABEL_COUNT),
+        Shape.DISTINCT_LABELS);
   }
 
   /** Draws a grouping of the whole table whose partial aggregates are too large for a broker. */
@@ -212,18 +238,25 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
         random.nextBoolean() ? Shape.EXTREMES_BY_CATEGORY : Shape.TOP_QUOTIENTS);
   }
 
+  EventQuery withRange(long newFromSecond, long newToSecond) {
+    return new EventQuery(newFromSecond, newToSecond, selection, key, shape);
+  }
+
+  /** Returns the FROM and WHERE clauses. */
+  String renderSource(String table) {
+    return " FROM %s WHERE event_time >= '%s' AND event_time < '%s'"
+            .formatted(table, EventTable.formatTime(fromSecond), EventTable.formatTime(toSecond))
+        + switch (selection) {
+          case ALL -> "";
+          case SITE_RANGE -> " AND site >= " + key + " AND site < " + (key + SITE_RANGE_WIDTH);
+          case ACCOUNT -> " AND account = " + key;
+          case CATEGORY -> " AND category = 'c" + key + "'";
+          case TOKEN -> " AND token = " + key;
+        };
+  }
+
   String renderSql(String table) {
-    String source =
-        " FROM %s WHERE event_time >= '%s' AND event_time < '%s'"
-                .formatted(
-                    table, EventTable.formatTime(fromSecond), EventTable.formatTime(toSecond))
-            + switch (selection) {
-              case ALL -> "";
-              case SITE_RANGE -> " AND site >= " + key + " AND site < " + (key + SITE_RANGE_WIDTH);
-              case ACCOUNT -> " AND account = " + key;
-              case CATEGORY -> " AND category = 'c" + key + "'";
-              case TOKEN -> " AND token = " + key;
-            };
+    String source = renderSource(table);
     String totals = "count(*), coalesce(sum(amount), 0)" + source;
     String groups = ", min(token), max(token), " + totals + " GROUP BY 2 ORDER BY ";
     String topGroups = groups + "sum(amount) DESC, 2 LIMIT " + TOP_ROW_COUNT;
@@ -243,6 +276,8 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
           case SAMPLED_DEVICES -> "device" + sampledGroups;
           case SAMPLED_REMAINDERS -> "device % " + DEVICE_MODULUS + sampledGroups;
           case DISTINCT_DEVICES -> "count(DISTINCT device)" + source;
+          case DISTINCT_LABELS ->
+              "count(DISTINCT 'k' || amount % " + (LABEL_COUNT + key) + "), " + totals;
           case RISING_AMOUNTS ->
               "count(*), coalesce(sum(amount), 0) FROM (SELECT amount, lag(amount) OVER (PARTITION BY account ORDER BY token) previous%s) w WHERE amount > previous"
                   .formatted(source);
@@ -325,6 +360,13 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
               SAMPLED_GROUP_COUNT);
       case DISTINCT_DEVICES ->
           List.of(Integer.toString(LongOpenHashSet.toSet(matches.mapToLong(Row::device)).size()));
+      case DISTINCT_LABELS -> {
+        BitSet labels = new BitSet();
+        String totals =
+            formatTotals(
+                matches.peek(row -> labels.set((int) (row.amount() % (LABEL_COUNT + key)))));
+        yield List.of(labels.cardinality() + "," + totals);
+      }
       case LARGE_AMOUNTS_BY_CATEGORY ->
           groupRows(
               matches.filter(row -> row.amount() >= key * AMOUNT_STEP),
@@ -391,9 +433,19 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     if (selection == Selection.ALL) {
       return load.selectRows(selection, fromSecond, toSecond - 1);
     }
-    return load.selectRows(
-            selection, key, selection == Selection.SITE_RANGE ? key + SITE_RANGE_WIDTH - 1 : key)
-        .filter(row -> row.second() >= fromSecond && row.second() < toSecond);
+    return load.selectRows(selection, key, getMaxKey()).filter(this::matchesRow);
+  }
+
+  /** Whether {@code row} satisfies the predicate of {@link #renderSource}. */
+  boolean matchesRow(Row row) {
+    return row.second() >= fromSecond
+        && row.second() < toSecond
+        && (selection == Selection.ALL
+            || (selection.getKey(row) >= key && selection.getKey(row) <= getMaxKey()));
+  }
+
+  private long getMaxKey() {
+    return selection == Selection.SITE_RANGE ? key + SITE_RANGE_WIDTH - 1 : key;
   }
 
   private static List<String> groupRows(

@@ -75,6 +75,11 @@ public record EventTable(String name, long seed, long startSecond, int bulkRowCo
         bulkRowCount);
   }
 
+  /** Returns the smaller table of the same layout that {@link ChangingClient} changes. */
+  EventTable toChangedTable() {
+    return new EventTable(name + "_changed", ~seed, startSecond, bulkRowCount / 10);
+  }
+
   /** Returns the time that separates the rows past the retention from all others. */
   long getOldestSecond() {
     return startSecond - (long) BULK_DAY_AGES.getFirst() * DAY_SECONDS;

@@ -9,13 +9,15 @@ public enum Feature {
   INDEX_QUERIES("projections LIKE '%\\_by\\_%'"),
   ROLLUP_QUERIES("projections LIKE '%\\_hourly%' OR projections LIKE '%\\_daily%'"),
   LEARNED_QUERIES("projections LIKE '%learned\\_%'"),
-
+  LEARNED_INDEX_QUERIES("projections LIKE '%learned\\_%' AND query LIKE '% token = %'"),
+  LEARNED_AFTER_CHANGES("projections LIKE '%learned\\_%' AND query LIKE '%\\_changed WHERE%'"),
   LEARNED_SET_QUERIES("projections LIKE '%learned\\_%' AND query LIKE '%percentile_disc%'"),
   CACHED_QUERIES("cache_hits > 0"),
   SHARED_CACHE_QUERIES("shared_cache_hits > 0"),
   WHOLE_HOUR_CACHE_QUERIES("cache_hits > 0 AND query LIKE '%substring(category%'"),
   HEDGED_QUERIES("hedges > 0"),
   RETRIED_QUERIES("retries > 0"),
+  WORK_STEALING_QUERIES("steals > 0"),
   BOUNDED_TOP_QUERIES("bounded_top_groups > 0"),
   DISTRIBUTED_MERGES("merge_partitions > 0"),
   COMBINED_GROUPINGS("combined_partials > 0"),
@@ -34,7 +36,8 @@ public enum Feature {
   REPAIRED_SEGMENTS(null),
 
   // Counted by the clients.
-  MULTI_CONNECTION_LOADS(null);
+  MULTI_CONNECTION_LOADS(null),
+  RESTORED_BACKUP_QUERIES(null);
 
   private final @Nullable String queryCondition;
 

@@ -1,8 +1,10 @@
 package dev.skipline.benchmark.history;
 
+import dev.skipline.benchmark.history.HistoryEntry.Change;
 import dev.skipline.benchmark.history.HistoryEntry.Episode;
 import dev.skipline.benchmark.history.HistoryEntry.FailedRead;
 import dev.skipline.benchmark.history.HistoryEntry.Read;
+import dev.skipline.benchmark.history.HistoryEntry.Target;
 import dev.skipline.benchmark.history.HistoryEntry.Write;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -66,6 +68,13 @@ public final class HistoryChecker {
     checker
         .countFeatures()
         .forEach((feature, count) -> output.printf("%-26s %8d%n", feature.getLabel(), count));
+    checker
+        .selectEntries(Change.class)
+        .filter(change -> change.acknowledgedMicros() != HistoryEntry.NEVER)
+        .collect(
+            Collectors.groupingBy(
+                change -> change.statement().kind(), TreeMap::new, Collectors.counting()))
+        .forEach((kind, count) -> output.printf("%-26s %8d%n", kind, count));
     violations.stream().limit(PRINTED_VIOLATION_COUNT).forEach(output::println);
     output.printf(
         "%d faults, %d acknowledged writes, %d checked queries, %d failed queries: %d violations%n",
@@ -89,7 +98,13 @@ public final class HistoryChecker {
     checkErrors(violations::add);
     EventTable table = selectEntries(HistoryEntry.Header.class).findFirst().orElseThrow().table();
     new ContentChecker(table, selectEntries(Write.class).toList(), violations::add)
-        .checkReads(selectEntries(Read.class).toList());
+        .checkReads(
+            selectEntries(Read.class).filter(read -> read.target() == Target.EVENTS).toList());
+    ChangeChecker.checkReads(
+        table.toChangedTable(),
+        selectEntries(Change.class).toList(),
+        selectEntries(Read.class).filter(read -> read.target() != Target.EVENTS).toList(),
+        violations::add);
     selectEntries(Episode.class)
         .filter(Episode::requiresAvailability)
         .forEach(episode ->
@@ -112,6 +127,9 @@ public final class HistoryChecker {
     Stream.of(Feature.values()).forEach(feature -> counts.put(feature, 0L));
     selectEntries(HistoryEntry.Activity.class)
         .forEach(activity -> counts.putAll(activity.counts()));
+    counts.put(
+        Feature.RESTORED_BACKUP_QUERIES,
+        selectEntries(Read.class).filter(read -> read.broker() == Read.RESTORED_BROKER).count());
     return counts;
   }
 

@@ -35,7 +35,7 @@ public final class HistoryCommand {
         options.createTable(
             brokers.getTable() + "_history_" + Long.toUnsignedString(options.getSeed()));
     try (HistoryFile history = new HistoryFile(file, table)) {
-      new HistoryRecorder(brokers.getUrls(), table, history, options.getRate())
+      new HistoryRecorder(brokers.getUrls(), table, history, options)
           .recordDuring(_ -> Thread.sleep(Duration.ofSeconds(durationSeconds)));
     }
     return options.getCheck().checkFile(file);

@@ -30,6 +30,29 @@ public sealed interface HistoryEntry {
       implements HistoryEntry {}
 
   /**
+   * A statement on the changed table, with all its retries. It begins after the previous one ended.
+   *
+   * @param acknowledgedMicros {@link #NEVER} if the outcome is unknown
+   */
+  record Change(long startMicros, long acknowledgedMicros, RowChange statement)
+      implements HistoryEntry {}
+
+  /** The table that a query reads. */
+  enum Target {
+    EVENTS,
+    CHANGED,
+    COPY;
+
+    String getTableName(EventTable events) {
+      return switch (this) {
+        case EVENTS -> events.name();
+        case CHANGED -> events.toChangedTable().name();
+        case COPY -> events.toChangedTable().name() + RowChange.COPY_SUFFIX;
+      };
+    }
+  }
+
+  /**
    * A successful query.
    *
    * @param version null if the result has no rows
@@ -39,10 +62,14 @@ public sealed interface HistoryEntry {
       long endMicros,
       int broker,
       String setting,
+      Target target,
       EventQuery query,
       @Nullable Long version,
       Digest result)
-      implements HistoryEntry {}
+      implements HistoryEntry {
+    /** The {@code broker} of a cluster that was restored from a backup of {@code version}. */
+    static final int RESTORED_BROKER = -1;
+  }
 
   record FailedRead(
       long startMicros, long endMicros, int broker, String setting, EventQuery query, String error)

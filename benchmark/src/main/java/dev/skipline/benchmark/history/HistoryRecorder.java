@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.skipline.benchmark.data.RandomBits;
 import dev.skipline.benchmark.driver.ConnectionPool;
 import dev.skipline.benchmark.driver.Workers;
+import dev.skipline.benchmark.history.HistoryEntry.Read;
+import dev.skipline.benchmark.history.HistoryEntry.Target;
 import dev.skipline.cli.client.ConnectionUrl;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +27,7 @@ public final class HistoryRecorder {
   private static final int READER_COUNT = 12;
   private static final int WRITER_COUNT = 2;
   private static final int MOVER_COUNT = 2;
+  private static final int CHANGE_READER_COUNT = 2;
   private static final int MAX_WRITE_PAUSE_MILLIS = 1200;
   private static final int SCHEMA_CHANGE_PAUSE_MILLIS = 8000;
   private static final int BULK_REPLACEMENT_PAUSE_MILLIS = 20_000;
@@ -31,6 +35,7 @@ public final class HistoryRecorder {
   private static final int LEARNING_OFF_MILLIS = 20_000;
   private static final int QUERIES_PER_REPORT = 40;
   private static final int QUERIES_PER_LARGE_GROUPING = 300;
+  private static final int QUERIES_PER_DISTINCT_COUNT = 150;
   private static final int MAX_EXCHANGE_PAUSE_MILLIS = 1500;
 
   /** As long as the {@code load} command retries. */
@@ -38,14 +43,16 @@ public final class HistoryRecorder {
 
   private final ClientContext context;
   private final int queriesPerSecond;
+  private final boolean isExtended;
 
   public HistoryRecorder(
-      List<ConnectionUrl> urls, EventTable table, HistoryFile history, int queriesPerSecond) {
+      List<ConnectionUrl> urls, EventTable table, HistoryFile history, RecordingOptions options) {
+    queriesPerSecond = options.getRate();
+    isExtended = options.isExtended();
     checkArgument(queriesPerSecond > 0, "the query rate must be positive: %s", queriesPerSecond);
     context =
         new ClientContext(
             urls, table, history, new AtomicInteger(), new AtomicInteger(), new CountDownLatch(1));
-    this.queriesPerSecond = queriesPerSecond;
   }
 
   /**
@@ -57,7 +64,11 @@ public final class HistoryRecorder {
       throws IOException, SQLException, InterruptedException {
     RestoringClient restorer = new RestoringClient(context, createRandom(-2));
     TransactionClient transactions = new TransactionClient(context);
+    ChangingClient changes = new ChangingClient(context);
     try (var connection = context.openConnection(0)) {
+      if (isExtended) {
+        changes.createTables(connection);
+      }
       restorer.createTable(connection);
       transactions.createTables(connection);
       for (String statement : context.table().renderDdl()) {
@@ -82,6 +93,12 @@ public final class HistoryRecorder {
     tasks.add(index -> transactions.runInserts(createRandom(index)));
     tasks.addAll(
         Collections.nCopies(MOVER_COUNT, index -> transactions.runMoves(createRandom(index))));
+    if (isExtended) {
+      tasks.add(index -> changes.runChanges(createRandom(index)));
+      tasks.addAll(
+          Collections.nCopies(CHANGE_READER_COUNT, index -> changes.runReads(createRandom(index))));
+      tasks.add(this::runDistinctCounts);
+    }
     Workers.runTasks(
         tasks.size(),
         tasks.size(),
@@ -100,14 +117,20 @@ public final class HistoryRecorder {
     if (!finalClient.sendRequest("check moved rows", false, transactions::checkTables)) {
       context.history().appendViolation("P1: the final check of the moved rows failed");
     }
-    try (ReadingClient client = new ReadingClient(context)) {
-      for (int broker = 0; broker < context.urls().size(); broker++) {
-        if (!client.runQuery(
-            broker, ReadingClient.FULL_SCAN, EventQuery.ofRetainedRows(context.table()))) {
-          context.history().appendViolation("P1: the final full scan failed on broker " + broker);
+    for (Target target : listTargets()) {
+      try (ReadingClient client = new ReadingClient(context, target)) {
+        for (int broker = 0; broker < context.urls().size(); broker++) {
+          if (!client.runQuery(
+              broker, ReadingClient.FULL_SCAN, EventQuery.ofRetainedRows(context.table()))) {
+            context.history().appendViolation("P1: the final full scan failed on broker " + broker);
+          }
         }
       }
     }
+  }
+
+  private List<Target> listTargets() {
+    return isExtended ? List.of(Target.values()) : List.of(Target.EVENTS);
   }
 
   /**
@@ -129,40 +152,47 @@ public final class HistoryRecorder {
     } while (context.continueAfter(isLearning ? LEARNING_ON_MILLIS : LEARNING_OFF_MILLIS));
   }
 
-  public String getTableName() {
-    return context.table().name();
-  }
-
   public long getMicros() {
     return context.history().getMicros();
   }
 
   /**
-   * Records the rows of a restored table as a read of {@code version} of the event table between
-   * the two times, and drops it.
+   * Records the answers of the cluster at {@code url}, from its base rows, indexes and rollups, as
+   * reads of {@code version} between the two times.
    */
-  public void recordCopy(String copyName, long version, long startMicros, long endMicros)
+  public void recordRestoredTables(
+      ConnectionUrl url, long version, long startMicros, long endMicros)
       throws IOException, SQLException {
-    EventQuery query = EventQuery.ofRetainedRows(context.table());
-    List<String> rows = new ArrayList<>();
-    try (var connection = context.openConnection(0);
+    EventTable table = context.table();
+    try (var connection = url.connect(new Properties());
         Statement statement = connection.createStatement()) {
-      statement.execute("SET " + ReadingClient.FULL_SCAN);
-      ReadingClient.readRows(
-          statement.executeQuery(query.renderSql(copyName)), new HashSet<>(), rows);
-      statement.execute("DROP TABLE " + copyName);
+      for (Target target : listTargets()) {
+        for (EventQuery query :
+            List.of(
+                EventQuery.ofRetainedRows(table),
+                EventQuery.ofCategoryTotals(table),
+                EventQuery.ofKey(table, EventQuery.Selection.ACCOUNT, 1),
+                EventQuery.ofKey(table, EventQuery.Selection.SITE_RANGE, 900))) {
+          List<String> rows = new ArrayList<>();
+          ReadingClient.readRows(
+              statement.executeQuery(query.renderSql(target.getTableName(table))),
+              new HashSet<>(),
+              rows);
+          context
+              .history()
+              .appendEntry(
+                  new Read(
+                      startMicros,
+                      endMicros,
+                      Read.RESTORED_BROKER,
+                      "",
+                      target,
+                      query,
+                      version,
+                      HistoryEntry.Digest.of(query, rows)));
+        }
+      }
     }
-    context
-        .history()
-        .appendEntry(
-            new HistoryEntry.Read(
-                startMicros,
-                endMicros,
-                0,
-                ReadingClient.FULL_SCAN,
-                query,
-                version,
-                HistoryEntry.Digest.of(query, rows)));
   }
 
   /** Sends recurring queries that only learned rollups can serve. */
@@ -189,11 +219,19 @@ public final class HistoryRecorder {
         random -> EventQuery.sampleLargeGrouping(context.table(), random));
   }
 
+  private void runDistinctCounts(int clientIndex)
+      throws IOException, SQLException, InterruptedException {
+    runReads(
+        clientIndex,
+        QUERIES_PER_DISTINCT_COUNT,
+        random -> EventQuery.sampleDistinctLabels(context.table(), random));
+  }
+
   /** The table is too small for these queries to leave the broker unless they are forced to. */
   private void runExchanges(int clientIndex)
       throws IOException, SQLException, InterruptedException {
     SplittableRandom random = createRandom(clientIndex);
-    try (ReadingClient client = new ReadingClient(context)) {
+    try (ReadingClient client = new ReadingClient(context, Target.EVENTS)) {
       while (context.continueAfter(random.nextInt(MAX_EXCHANGE_PAUSE_MILLIS))) {
         client.runQuery(
             random.nextInt(context.urls().size()),
@@ -208,7 +246,7 @@ public final class HistoryRecorder {
       int clientIndex, int rateDivisor, Function<SplittableRandom, EventQuery> sampler)
       throws IOException, SQLException, InterruptedException {
     SplittableRandom random = createRandom(clientIndex);
-    try (ReadingClient client = new ReadingClient(context)) {
+    try (ReadingClient client = new ReadingClient(context, Target.EVENTS)) {
       while (context.continueAfter(random.nextInt(1 + 2000 * rateDivisor / queriesPerSecond))) {
         client.runQuery(sampler.apply(random), random);
       }

@@ -22,9 +22,11 @@ final class ReadingClient implements AutoCloseable {
   private static final int FETCH_SIZE = 500;
 
   private final ClientContext context;
+  private final HistoryEntry.Target target;
   private final Map<Integer, Connection> connections = new HashMap<>();
 
-  ReadingClient(ClientContext context) {
+  ReadingClient(ClientContext context, HistoryEntry.Target target) {
+    this.target = target;
     this.context = context;
   }
 
@@ -51,7 +53,8 @@ final class ReadingClient implements AutoCloseable {
       }
       statement.setFetchSize(FETCH_SIZE);
       startMicros = history.getMicros();
-      ResultSet result = statement.executeQuery(query.renderSql(context.table().name()));
+      ResultSet result =
+          statement.executeQuery(query.renderSql(target.getTableName(context.table())));
       readRows(result, versions, rows);
     } catch (SQLException failure) {
       history.appendEntry(
@@ -74,6 +77,7 @@ final class ReadingClient implements AutoCloseable {
             endMicros,
             broker,
             setting,
+            target,
             query,
             versions.stream().findAny().orElse(null),
             HistoryEntry.Digest.of(query, rows)));

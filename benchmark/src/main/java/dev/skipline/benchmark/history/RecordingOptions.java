@@ -27,6 +27,12 @@ public final class RecordingOptions {
           "The rows in each of five large loads. With far fewer, no grouping needs a distributed merge.")
   private int bulkRowCount;
 
+  @Option(
+      names = "--extended",
+      description =
+          "Also check every statement that changes rows on a second table, and send distinct counts that 16 or more storage nodes merge in a tree.")
+  private boolean isExtended;
+
   @Mixin private CheckOptions check;
 
   public long getSeed() {
@@ -35,6 +41,10 @@ public final class RecordingOptions {
 
   public int getRate() {
     return rate;
+  }
+
+  public boolean isExtended() {
+    return isExtended;
   }
 
   public CheckOptions getCheck() {

@@ -279,7 +279,7 @@ class HistoryCheckerTest {
                     feature -> feature, feature -> feature == Feature.HEDGED_QUERIES ? 0L : 1L));
     entries.add(new HistoryEntry.Activity(400, counts));
     assertThat(new HistoryChecker(entries).listUnusedFeatures())
-        .containsExactly(Feature.HEDGED_QUERIES);
+        .containsExactly(Feature.HEDGED_QUERIES, Feature.RESTORED_BACKUP_QUERIES);
   }
 
   private void addRead(long startMicros, long version, EventQuery query, List<Row> rows) {
@@ -290,6 +290,7 @@ class HistoryCheckerTest {
             startMicros + 5,
             0,
             "",
+            HistoryEntry.Target.EVENTS,
             query,
             result.rowCount() == 0 ? null : version,
             result));
@@ -311,8 +312,14 @@ class HistoryCheckerTest {
   }
 
   private List<String> findViolations() throws IOException {
+    return findViolations(directory, TABLE, entries);
+  }
+
+  /** Checks {@code entries} after a round trip through a file in {@code directory}. */
+  static List<String> findViolations(Path directory, EventTable table, List<HistoryEntry> entries)
+      throws IOException {
     Path file = directory.resolve("history.jsonl");
-    try (HistoryFile history = new HistoryFile(file, TABLE)) {
+    try (HistoryFile history = new HistoryFile(file, table)) {
       for (HistoryEntry entry : entries) {
         history.appendEntry(entry);
       }
