@@ -4,11 +4,15 @@ import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.plan.GroupRanking;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;
@@ -45,6 +49,33 @@ public record TopGroupsQuery(GroupQuery query, AggregateCall call) {
     return isExactSum || call.function() == AggregateFunction.COUNT
         ? new TopGroupsQuery(query, call)
         : null;
+  }
+
+  /**
+   * Whether HAVING is only a lower bound on the count that orders the groups. The groups that pass
+   * it then precede all others, so it can be applied to the first groups of {@link #removeHaving}.
+   */
+  public boolean hasMinimumCount() {
+    List<Expression> conjuncts = query.selection().conjuncts();
+    return call.function() == AggregateFunction.COUNT
+        && !conjuncts.isEmpty()
+        && conjuncts.stream().allMatch(this::isMinimumCount);
+  }
+
+  private boolean isMinimumCount(Expression conjunct) {
+    return FilterTranslator.translate(conjunct)
+            instanceof Filter.InDomain(var column, LongDomain counts)
+        && column.column() == query.selection().order().getFirst().column()
+        && counts.getRangeCount() == 1
+        && counts.contains(Long.MAX_VALUE);
+  }
+
+  public TopGroupsQuery removeHaving() {
+    GroupSelection selection = query.selection();
+    return new TopGroupsQuery(
+        new GroupQuery(
+            query.groups(), new GroupSelection(List.of(), selection.order(), selection.limit())),
+        call);
   }
 
   /** Identifies the queries that probably suit the same plan. */

@@ -3,6 +3,7 @@ package dev.skipline.core.task;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The work that waits for a core, in levels by the {@link ResourceAccount#getSizeNanos size} of its
  * statement. The levels have fixed shares, so that small statements go first and large ones still
  * finish. In each level, workload groups share by weight. A group's statements run to completion,
- * the smallest and then the oldest first, so that few hold memory and one that is refused under
- * overload has cost little. Not thread-safe.
+ * the one with the least remaining time and then the oldest first, so that few hold memory and one
+ * that is refused under overload has cost little. Not thread-safe.
  */
 final class RunQueue<T> {
   /** The shares of the levels while all wait. */
@@ -49,12 +50,15 @@ final class RunQueue<T> {
 
   /** Thread-safe. */
   int computeLevel(ResourceAccount account) {
-    return Math.min(LEVEL_WEIGHTS.size() - 1, computeSizeClass(account));
+    int level = Math.min(LEVEL_WEIGHTS.size() - 1, computeSizeClass(account.getSizeNanos()));
+    return level == CpuPolicy.LONG_LEVEL
+            && account.getCpuWait().getNanos() > CpuPolicy.MAX_INTERACTIVE_WAIT_NANOS
+        ? CpuPolicy.FIRST_AGING_LEVEL
+        : level;
   }
 
-  /** Returns the level that the statement would have if there were no last one. */
-  private int computeSizeClass(ResourceAccount account) {
-    long sizeNanos = account.getSizeNanos();
+  /** Returns the level that a statement would have if there were no last one. */
+  private int computeSizeClass(long sizeNanos) {
     int sizeClass = 0;
     while (sizeNanos > getUpperBoundNanos(sizeClass)) {
       sizeClass++;
@@ -67,20 +71,41 @@ final class RunQueue<T> {
         firstLevelNanos, LongMath.saturatedPow(CpuPolicy.LEVEL_SIZE_RATIO, sizeClass));
   }
 
-  private long computeRank(ResourceAccount account) {
-    if (!account.exceedsEstimate()) {
-      return account.getExpectedSizeNanos();
+  /**
+   * Returns the statement's remaining time. An unknown one counts as a part of its used time,
+   * rounded to a size class so that the rank rarely changes.
+   */
+  private long estimateRemainingNanos(ResourceAccount account) {
+    long usedBoundNanos =
+        getUpperBoundNanos(computeSizeClass(account.applyDiscount(account.getUsedNanos())));
+    return Math.max(
+        account.applyDiscount(account.estimateRemainingNanos()),
+        usedBoundNanos / (2 * CpuPolicy.LEVEL_SIZE_RATIO));
+  }
+
+  private long computeRank(ResourceAccount account, int level) {
+    long remainingNanos = estimateRemainingNanos(account);
+    return level < CpuPolicy.FIRST_AGING_LEVEL
+        ? remainingNanos
+        : CpuScheduler.computeAgingRank(account.getCreatedNanos(), remainingNanos);
+  }
+
+  /** Moves the entries that have waited too long for a level without aging. */
+  void moveOverdueEntries() {
+    List<Entry<T>> overdue = new ArrayList<>();
+    levels
+        .get(CpuPolicy.LONG_LEVEL)
+        .entries
+        .removeIf(entry -> computeLevel(entry.account) > entry.level && overdue.add(entry));
+    for (Entry<T> entry : overdue) {
+      forgetEntry(entry);
+      add(entry.account, entry.work);
     }
-    // A statement of unknown size counts as typical of its class, so its rank rarely changes.
-    long typicalNanos =
-        Math.max(account.getExpectedSizeNanos(), getUpperBoundNanos(computeSizeClass(account)) / 2);
-    // Later stages precede new scans of that class, which would otherwise never reach their end.
-    return account.isContinuation() ? typicalNanos / CpuPolicy.LEVEL_SIZE_RATIO : typicalNanos;
   }
 
   void add(ResourceAccount account, T work) {
     int index = computeLevel(account);
-    long rankNanos = computeRank(account);
+    long rankNanos = computeRank(account, index);
     account.addCpuDemand(1, 0);
     Level level = levels.get(index);
     // An idle level earns no credit.
