@@ -229,3 +229,44 @@ nothing for the 80 s until the run was stopped. The scenario expects it to heal 
 first. Recovering without an operator would be unsafe: to the old disks, the restored catalog looks like a trial restore that may still be running.
 Statements now fail with that advice, `CatalogRestoreTest` shows that the restore loses nothing, and the harness runs it if all three snapshots predate the last
 restore. Two rounds of five catalog scenarios at seed 7303, one of which needed that restore, checked 4,125 queries and 205 writes with no violation.
+
+## The check after row changes, learned indexes and backups
+
+A model that wrote none of the server listed the promises again and extended the harness. *Record* means a run of
+`bench faults --extended --catalog-members 5 --storage-nodes 18`. *Not checked* means that the record says nothing; the
+named tests cover the subject with their own faults or none.
+
+| Source | Promise | Check |
+|---|---|---|
+| Brief | P1: an acknowledged change is saved and wholly visible | Record: every later answer, and a final full scan of each table on each broker |
+| Brief | P2: an answer equals a full scan of one version | Record: every answer is recomputed, and those of one version must share a state |
+| Brief | P3: versions never go back | Record: in real time over all clients, brokers and tables |
+| Brief | P4: an error, never a partial answer | Record: `kill_most_storage_nodes`, and the SQLSTATE of every failure |
+| Guarantees | Retries, repeated and conflicting load IDs, abandoned loads, restored removals | Record, as in the sections above |
+| Guarantees | Queries continue without two storage nodes, a zone, a broker or a minority of members | Record. `kill_catalog_minority` and `isolate_catalog_minority` are new. |
+| Guarantees | Old, empty, damaged and full disks lose nothing | Record. Lost unsynced writes are not checked, since the disks are tmpfs. |
+| Guarantees | A change of members loses nothing | Not checked; `RemovedMemberTest` and [separate runs](bugs/K1-independent-test.md) |
+| Guarantees | Time limits; loads continue during a fault; the end of a grace period; lost files | Not checked |
+| Changing data | `INSERT`, `TRUNCATE`, `CREATE TABLE AS` and range overwrites are atomic; a retry adds no rows | Record: the changed table and its copy, through base rows, an index, a rollup and learned parts |
+| Changing data | A transaction publishes its changes as one version | Record: `DROP TABLE` with `CREATE TABLE AS`, and `TRUNCATE` with `INSERT … SELECT` |
+| Changing data | Moving rows loses none to a concurrent insert | Record: the queue table |
+| Changing data | An overwrite fails with `40001` beside a concurrent load | Not checked, since the changed table has one writer; `RangeOverwriteTest` |
+| Changing data | Temporary tables, savepoints, `NOT NULL`, column types, privileges | Not checked |
+| Backup | A backup has one version, with every change acknowledged before it began, although nodes fail | Record: a storage node and the leader are killed during `create`, under all traffic |
+| Backup | A restore into a cluster of another size has the same rows, indexes and rollups, although a node fails | Record: 12 answers of the new cluster, among them each load's row count and sum |
+| Backup | Users, load IDs and settings are restored; `--table`, S3, `verify`, `expire`, a killed command | Not checked; `BackupTest` |
+| Learning | Learned rollups and indexes change no result, also after rows were removed | Record: `learned_queries`, `learned_index_queries` and `learned_after_changes` count such answers |
+| Learning | A lost learned file fails no query | Record: `lose_learned_files` |
+| Learning | Budgets, pins, bans, dropped and widened columns, keyed groupings | Not checked; `LearningTest`, `KeyedGroupingDifferentialTest` |
+| Exchange | The merge tree and work stealing change no result | Record: `combined_groupings` and `work_stealing_queries` |
+
+**Why a second table.** The event table's model is a set of loads, whose order does not matter. Overwrites and truncations do not
+commute with loads, so concurrent writers would multiply the candidate states by their permutations. One writer on a table of the same
+layout keeps the row generator and the query evaluator, and gives a sequence of states. The price is that conflicts between changes are not checked.
+
+**Planted errors.** For each statement, `ChangeCheckerTest` plants a lost change, one that is visible before it was sent, one that is off by a
+row, two states in one version, and an unacknowledged change that is undone. It also plants a row that a retry doubles, a restored cluster with
+another version's rows, and a backup that lacks an earlier change. Each gives exactly one violation.
+
+**Found in the harness.** The manual described a backup scenario that had been removed with the first backups, and never put back. When the
+machine is overloaded, nearly every move of the queue's rows fails with `40001`, so that client alone says little about `TRUNCATE`.
