@@ -7,8 +7,8 @@ import dev.skipline.benchmark.history.HistoryRecorder;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -65,21 +65,21 @@ final class BackupEpisode {
   private static String runWithKills(
       FaultInjector injector, List<VirtualHost> hosts, VirtualCluster cluster, String... command)
       throws IOException, SQLException, InterruptedException {
-    AtomicReference<String> output = new AtomicReference<>("");
+    CompletableFuture<String> output = new CompletableFuture<>();
     Workers.runTasks(
         2,
         2,
         index -> {
           if (index == 0) {
-            output.set(cluster.runCommand(command));
+            output.complete(cluster.runCommand(command));
           } else {
             Thread.sleep(FAULT_DELAY_MILLIS);
             injector.killHosts(hosts);
-            if (output.get().isEmpty()) {
+            if (!output.isDone()) {
               injector.recordFault("interrupt backup " + command[1]);
             }
           }
         });
-    return output.get();
+    return output.join();
   }
 }
