@@ -138,6 +138,35 @@ class RemovedMemberTest {
     assertKnownLoss();
   }
 
+  /** An expected failure: see journal/bugs/N311-running-added-member-is-ignored.md. */
+  @Test
+  void formerMembersServeTheirOldStateBesideTheRunningAddedMember() throws Exception {
+    cluster = new InProcessCluster(directory, 3);
+    String kept = "catalog-1";
+    String emptied = "catalog-2";
+    String added = "catalog-4";
+    String[] rolledBack = {kept, REMOVED, "storage-1", "storage-2"};
+    cluster.stopNodes(rolledBack);
+    for (String name : rolledBack) {
+      cluster.copyDisk(name, name + "-copy");
+    }
+    cluster.startNodes(rolledBack);
+    setOption(kept, emptied, added);
+    cluster.startNodes(added);
+    setMembers(kept, emptied, added);
+    cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
+    cluster.stopNodes(kept, emptied, REMOVED, added, "storage-1", "storage-2", "storage-3");
+    for (String name : rolledBack) {
+      cluster.copyDisk(name + "-copy", name);
+    }
+    cluster.wipeDisk(emptied);
+
+    var _ = cluster.launchNodes(added);
+    setOption(kept, emptied, REMOVED);
+    var _ = cluster.launchNodes(kept, emptied, REMOVED, "storage-1", "storage-2");
+    assertKnownLoss();
+  }
+
   /** The correct outcome is a refusal, or a state that has the table. */
   private void assertKnownLoss() {
     assertThat(readTableNames(TIMEOUT))
