@@ -245,7 +245,7 @@ named tests cover the subject with their own faults or none.
 | Guarantees | Retries, repeated and conflicting load IDs, abandoned loads, restored removals | Record, as in the sections above |
 | Guarantees | Queries continue without two storage nodes, a zone, a broker or a minority of members | Record. `kill_catalog_minority` and `isolate_catalog_minority` are new. |
 | Guarantees | Old, empty, damaged and full disks lose nothing | Record. Lost unsynced writes are not checked, since the disks are tmpfs. |
-| Guarantees | A change of members loses nothing | Not checked; `RemovedMemberTest` and [separate runs](bugs/K1-independent-test.md) |
+| Guarantees | A change of members loses nothing | Not checked; `RemovedMemberTest` and [separate runs](bugs/N311-running-added-member-is-ignored.md), of which one lost rows |
 | Guarantees | Time limits; loads continue during a fault; the end of a grace period; lost files | Not checked |
 | Changing data | `INSERT`, `TRUNCATE`, `CREATE TABLE AS` and range overwrites are atomic; a retry adds no rows | Record: the changed table and its copy, through base rows, an index, a rollup and learned parts |
 | Changing data | A transaction publishes its changes as one version | Record: `DROP TABLE` with `CREATE TABLE AS`, and `TRUNCATE` with `INSERT … SELECT` |
