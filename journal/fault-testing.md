@@ -270,3 +270,13 @@ another version's rows, and a backup that lacks an earlier change. Each gives ex
 
 **Found in the harness.** The manual described a backup scenario that had been removed with the first backups, and never put back. When the
 machine is overloaded, nearly every move of the queue's rows fails with `40001`, so that client alone says little about `TRUNCATE`.
+
+**The merge tree is still rare.** The distinct count of 15,000 to 30,000 strings was meant to take it every time. With 2.5 million rows only the first few did, and the
+later ones merged in partitions. The tree accepts held bytes in proportion to the scanned rows, so the documented command has twice the rows; that this helps is a guess.
+
+**Trial runs** shared four cores, so queries took up to 43 s. A timeout of the trial ended the first in its backup scenario and the second in its final wait for garbage collection.
+
+| Members, storage nodes | Seed | Completed scenarios | Changes | Checked queries | Learned (by an index) | Merge trees | Restored answers | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 5, 16 | 1 | 0 | 21 | 7,259 | 96 (50) | 5 | 12 | 0 |
+| 3, 6 | 2 | 8 | 54 | 8,071 | 474 (167) | 9 | 12 | 0 |

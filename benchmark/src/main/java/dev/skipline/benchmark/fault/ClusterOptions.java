@@ -19,7 +19,8 @@ final class ClusterOptions {
       names = "--storage-nodes",
       paramLabel = "N",
       defaultValue = "6",
-      description = "The number of storage nodes, at least 6. Merge trees need 16 that are up.")
+      description =
+          "The number of storage nodes, at least 6. Groupings merge differently from 16 on.")
   private int storageNodeCount;
 
   @Option(

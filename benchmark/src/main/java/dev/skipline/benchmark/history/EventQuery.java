@@ -85,7 +85,7 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     ACCOUNT_PAIRS,
     /** Totals of all but the rows with the least tokens: a sort by range. */
     LATER_TOKENS,
-    /** Up to {@code LABEL_COUNT + key} strings that every node repeats: a merge tree. */
+    /** Up to {@code LABEL_COUNT + key} strings that every node repeats. */
     DISTINCT_LABELS
   }
 
@@ -112,7 +112,9 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
         table.getOldestSecond(), table.getEndSecond(), selection, key, Shape.ALL_ROWS);
   }
 
-  /** Draws a distinct count whose partial results 16 or more storage nodes combine in a tree. */
+  /**
+   * Draws a distinct count whose partial results 16 or more storage nodes may combine in a tree.
+   */
   static EventQuery sampleDistinctLabels(EventTable table, SplittableRandom random) {
     return new EventQuery(
         table.getOldestSecond(),

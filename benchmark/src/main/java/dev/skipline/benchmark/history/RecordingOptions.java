@@ -30,7 +30,7 @@ public final class RecordingOptions {
   @Option(
       names = "--extended",
       description =
-          "Also check every statement that changes rows on a second table, and send distinct counts that 16 or more storage nodes merge in a tree.")
+          "Also check every statement that changes rows on a second table, and send distinct counts that 16 or more storage nodes may merge in a tree.")
   private boolean isExtended;
 
   @Mixin private CheckOptions check;
