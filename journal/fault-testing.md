@@ -280,3 +280,6 @@ later ones merged in partitions. The tree accepts held bytes in proportion to th
 |---|---|---|---|---|---|---|---|---|
 | 5, 16 | 1 | 0 | 21 | 7,259 | 96 (50) | 5 | 12 | 0 |
 | 3, 6 | 2 | 8 | 54 | 8,071 | 474 (167) | 9 | 12 | 0 |
+| 5, 18 | 3 | 3 | 7 | 2,272 | 15 (0) | 2 | 0 | 0 |
+
+The third was stopped in the final waits too, and showed [N312](bugs/N312-advisor-rebuilds-a-redundant-rollup.md). So no trial has passed those waits.
