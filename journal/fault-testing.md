@@ -248,6 +248,9 @@ named tests cover the subject with their own faults or none.
 | Guarantees | A change of members loses nothing | Not checked; `RemovedMemberTest` and [separate runs](bugs/N311-running-added-member-is-ignored.md), of which one lost rows |
 | Guarantees | Time limits; loads continue during a fault; the end of a grace period; lost files | Not checked |
 | Changing data | `INSERT`, `TRUNCATE`, `CREATE TABLE AS` and range overwrites are atomic; a retry adds no rows | Record: the changed table and its copy, through base rows, an index, a rollup and learned parts |
+| Changing data | `DELETE` is atomic, and its rows never return through an index, a rollup, a cache, compaction or a backup | Record: the changed table |
+| Changing data | An erasure hides its rows at once, and completes despite faults | Record: the changed table, and `system.erasures` at the end |
+| Changing data | No file, cache or log has an erased row; a `DELETE` with subqueries, or its restore | Not checked; `ErasureTest`, `DeleteTest` |
 | Changing data | A transaction publishes its changes as one version | Record: `DROP TABLE` with `CREATE TABLE AS`, and `TRUNCATE` with `INSERT … SELECT` |
 | Changing data | Moving rows loses none to a concurrent insert | Record: the queue table |
 | Changing data | An overwrite fails with `40001` beside a concurrent load | Not checked, since the changed table has one writer; `RangeOverwriteTest` |

@@ -272,7 +272,7 @@ final class VirtualCluster {
 
   /**
    * Waits until the disks hold only live and retained files, and after a purge of all removals only
-   * live files. No client may be writing.
+   * live files, and until every erasure is complete. No client may be writing.
    */
   void awaitGarbageCollection() throws InterruptedException, TimeoutException {
     waitUntil(() -> findUnusedFiles(LIVE_AND_RETAINED_FILES));
@@ -283,6 +283,11 @@ final class VirtualCluster {
       }
       return findUnusedFiles(LIVE_FILES);
     });
+    waitUntil(() ->
+        executeSql(listUrls().getFirst(), "SELECT * FROM system.erasures WHERE state <> 'complete'")
+            .stream()
+            .findAny()
+            .map(erasure -> "an erasure is incomplete: " + erasure));
   }
 
   private Optional<String> findUnusedFiles(String usedFilesQuery) throws IOException, SQLException {

@@ -72,8 +72,7 @@ final class ChangingClient {
   }
 
   private EventQuery sampleQuery(SplittableRandom random) {
-    List<EventTable.Row> rows = bulkRows;
-    EventTable.Row row = rows.get(random.nextInt(rows.size()));
+    EventTable.Row row = sampleBulkRow(random);
     return switch (random.nextInt(8)) {
       case 0 -> EventQuery.ofRetainedRows(table);
       case 1 -> EventQuery.sampleQuery(table, 0, random);
@@ -89,10 +88,11 @@ final class ChangingClient {
   private RowChange sampleChange(int index, SplittableRandom random) {
     return switch (index % CYCLE_LENGTH) {
       case 0, 1, 2 -> createChange(Kind.COPY, -1 - index);
+      case CYCLE_LENGTH / 2 -> sampleDeletion(Kind.DELETE_WITH_PURGE, random);
       case CYCLE_LENGTH - 4 -> createChange(Kind.INSERT_SELECT, index);
       case CYCLE_LENGTH - 1 -> createChange(Kind.TRUNCATE, index);
       default ->
-          switch (random.nextInt(6)) {
+          switch (random.nextInt(9)) {
             case 0 -> createChange(Kind.COPY, index);
             case 1 -> createChange(Kind.CREATE_TABLE_AS, index);
             case 2, 3 ->
@@ -100,9 +100,25 @@ final class ChangingClient {
                     Kind.OVERWRITE,
                     index,
                     sampleScope(table.generateRow(index, 100), Selection.ALL, random));
+            case 4, 5, 6 -> sampleDeletion(Kind.DELETE, random);
             default -> createChange(Kind.INSERT, index);
           };
     };
+  }
+
+  /** Draws a deletion in the day of a bulk load, or in the days of the other loads. */
+  private RowChange sampleDeletion(Kind kind, SplittableRandom random) {
+    EventTable.Row row =
+        random.nextBoolean() ? sampleBulkRow(random) : table.generateRow(random.nextInt(100), 100);
+    List<Selection> selections =
+        List.of(Selection.SITE_RANGE, Selection.ACCOUNT, Selection.CATEGORY);
+    return new RowChange(
+        kind, 0, sampleScope(row, selections.get(random.nextInt(selections.size())), random));
+  }
+
+  private EventTable.Row sampleBulkRow(SplittableRandom random) {
+    List<EventTable.Row> rows = bulkRows;
+    return rows.get(random.nextInt(rows.size()));
   }
 
   /** Draws a predicate that {@code row} satisfies, of up to a day. */

@@ -21,6 +21,8 @@ record RowChange(Kind kind, int load, EventQuery scope) {
     INSERT,
     OVERWRITE,
     TRUNCATE,
+    DELETE,
+    DELETE_WITH_PURGE,
     /** Replaces the copy with the table's rows in the scope. */
     CREATE_TABLE_AS,
     /** Replaces the table's rows with the copy's, in one transaction. */
@@ -43,6 +45,8 @@ record RowChange(Kind kind, int load, EventQuery scope) {
                       rows.stream().filter(row -> !scope.matchesRow(row)),
                       generateRows(table).stream())
                   .toList();
+          case DELETE, DELETE_WITH_PURGE ->
+              rows.stream().filter(row -> !scope.matchesRow(row)).toList();
           case TRUNCATE -> List.of();
           case CREATE_TABLE_AS -> rows;
           case INSERT_SELECT -> copiedRows;
@@ -74,6 +78,8 @@ record RowChange(Kind kind, int load, EventQuery scope) {
                   name,
                   EventTable.formatTime(scope.fromSecond()),
                   EventTable.formatTime(scope.toSecond()));
+      case DELETE -> "DELETE" + scope.renderSource(name);
+      case DELETE_WITH_PURGE -> "DELETE" + scope.renderSource(name) + " WITH PURGE";
       case TRUNCATE -> "TRUNCATE " + name;
       case CREATE_TABLE_AS ->
           "DROP TABLE IF EXISTS %s; CREATE TABLE %<s AS SELECT *%s"
