@@ -20,6 +20,13 @@ final class KeyRanges {
   /** A chunk of the scan with the index {@code scanIndex}, and bounds of its keys. */
   record Chunk(int scanIndex, int index, int rowCount, long minKey, long maxKey) {}
 
+  /** Inclusive bounds of keys. */
+  record Bounds(long minKey, long maxKey) {
+    boolean containsChunk(Chunk chunk) {
+      return minKey <= chunk.minKey && chunk.maxKey <= maxKey;
+    }
+  }
+
   /** The least key of each range. */
   private final long[] startKeys;
 
@@ -86,10 +93,14 @@ final class KeyRanges {
     return index >= 0 ? index : ~index - 1;
   }
 
-  LongDomain getKeys(int range) {
-    return LongDomain.ofRange(
-        startKeys[range],
-        range + 1 == startKeys.length ? Long.MAX_VALUE : startKeys[range + 1] - 1);
+  /** Returns the bounds of the keys that the chunks, of which there must be one, have in a range. */
+  Bounds computeBounds(int range) {
+    List<Chunk> chunks = listChunks(range);
+    return new Bounds(
+        Math.max(startKeys[range], chunks.stream().mapToLong(Chunk::minKey).min().orElseThrow()),
+        Math.min(
+            range + 1 == startKeys.length ? Long.MAX_VALUE : startKeys[range + 1] - 1,
+            chunks.stream().mapToLong(Chunk::maxKey).max().orElseThrow()));
   }
 
   List<Chunk> listChunks(int range) {

@@ -1,5 +1,9 @@
 package dev.skipline.engine.scan;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import dev.skipline.core.filter.LongDomain;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -42,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyedAggregation implements AutoCloseable {
 
   private static final int MAX_ADDED_BLOCK_ROWS = 4096;
+
+  /** In fewer segments, a key recurs too seldom to repay a {@link RunGroupCache}. */
+  private static final int MIN_CACHED_SCAN_COUNT = 3;
 
   private static final DiskWaitListener SCHEDULER =
       new DiskWaitListener() {
@@ -167,12 +174,13 @@ public final class KeyedAggregation implements AutoCloseable {
     private final RowSelection selection = new RowSelection();
     private final IdentityHashMap<Filter, ChunkFilter> filters = new IdentityHashMap<>();
     private final Deque<Batch> batches = new ArrayDeque<>();
+    private final MemoryReservation runMemory = new MemoryReservation(context.getMemory());
     private boolean isClosed;
 
     /** Null unless the key of the index is a group key, and the aggregates allow it. */
     private final @Nullable RunAggregator runs =
         keyed.groups().keys().contains(keyed.key()) && RunAggregator.supportsInputs(aggregator)
-            ? new RunAggregator(aggregator, reader)
+            ? new RunAggregator(aggregator, keyed.groups().keys().indexOf(keyed.key()), reader, runMemory)
             : null;
 
     /**
@@ -203,28 +211,8 @@ public final class KeyedAggregation implements AutoCloseable {
 
     private List<Batch> aggregateRange(int range) {
       aggregator.clearGroups();
-      ChunkAggregator chunkAggregator =
-          runs == null ? new ChunkAggregator(aggregator, reader) : null;
-      if (runs != null) {
-        runs.clearDictionaries();
-      }
-      ChunkFilter keyFilter =
-          new ChunkFilter(new Filter.InDomain(keyed.key(), ranges.getKeys(range)), reader);
-      for (KeyRanges.Chunk chunk : ranges.listChunks(range)) {
-        SegmentScan scan = keyed.scans().get(chunk.scanIndex());
-        ScopedValue.where(ReadPlan.CURRENT, () -> createReadPlan(chunk))
-            .call(() ->
-                segments.readSegment(
-                    scan.segment(),
-                    segment -> {
-                      reader.beginChunk(segment, chunk.index());
-                      addChunk(keyFilter, scan.filter(), chunkAggregator);
-                      reader.endChunk(0);
-                      return true;
-                    }));
-      }
-      if (chunkAggregator != null) {
-        chunkAggregator.flushStates();
+      if (!ranges.listChunks(range).isEmpty()) {
+        addChunks(ranges.listChunks(range), ranges.computeBounds(range));
       }
       for (Batch rows : inputByRange.set(range, List.of())) {
         aggregator.addInput(id -> rows.getColumn(findInputIndex(id)), rows.rowCount());
@@ -238,15 +226,50 @@ public final class KeyedAggregation implements AutoCloseable {
       return List.of();
     }
 
+    private void addChunks(List<KeyRanges.Chunk> chunks, KeyRanges.Bounds bounds) {
+      Map<Integer, List<KeyRanges.Chunk>> chunksByScan =
+          chunks.stream()
+              .collect(Collectors.groupingBy(KeyRanges.Chunk::scanIndex, TreeMap::new, Collectors.toList()));
+      ChunkAggregator chunkAggregator =
+          runs == null ? new ChunkAggregator(aggregator, reader) : null;
+      if (runs != null) {
+        runs.beginRange(chunksByScan.size() >= MIN_CACHED_SCAN_COUNT ? bounds : null);
+      }
+      ChunkFilter keyFilter =
+          new ChunkFilter(
+              new Filter.InDomain(keyed.key(), LongDomain.ofRange(bounds.minKey(), bounds.maxKey())), reader);
+      chunksByScan.forEach((scanIndex, scanChunks) -> {
+        SegmentScan scan = keyed.scans().get(scanIndex);
+        segments.readSegment(
+            scan.segment(),
+            segment -> {
+              for (KeyRanges.Chunk chunk : scanChunks) {
+                ScopedValue.where(ReadPlan.CURRENT, () -> createReadPlan(chunk))
+                    .run(() -> {
+                      reader.beginChunk(segment, chunk.index());
+                      addChunk(bounds.containsChunk(chunk) ? null : keyFilter, scan.filter(), chunkAggregator);
+                      reader.endChunk(0);
+                    });
+              }
+              return true;
+            });
+      });
+      if (chunkAggregator != null) {
+        chunkAggregator.flushStates();
+      }
+    }
+
     private void addChunk(
-        ChunkFilter keyFilter, Filter rowFilter, @Nullable ChunkAggregator chunkAggregator) {
+        @Nullable ChunkFilter keyFilter, Filter rowFilter, @Nullable ChunkAggregator chunkAggregator) {
       Cancellation.checkCurrent();
       ChunkFilter filter =
           filters.computeIfAbsent(rowFilter, _ -> new ChunkFilter(rowFilter, reader));
       int rowCount = reader.getRowCount();
-      selection.selectPages(
-          filter.prunePages(keyFilter.prunePages(ColumnChunk.getAllPages(rowCount))), rowCount);
-      keyFilter.retainMatches(selection);
+      long pages = ColumnChunk.getAllPages(rowCount);
+      selection.selectPages(filter.prunePages(keyFilter == null ? pages : keyFilter.prunePages(pages)), rowCount);
+      if (keyFilter != null) {
+        keyFilter.retainMatches(selection);
+      }
       filter.retainMatches(selection);
       if (selection.isEmpty()) {
         return;
@@ -269,6 +292,7 @@ public final class KeyedAggregation implements AutoCloseable {
           counts.close();
         }
         reader.close();
+        runMemory.close();
       }
     }
   }
