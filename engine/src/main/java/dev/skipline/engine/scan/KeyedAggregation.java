@@ -47,9 +47,6 @@ public final class KeyedAggregation implements AutoCloseable {
 
   private static final int MAX_ADDED_BLOCK_ROWS = 4096;
 
-  /** In fewer segments, a key recurs too seldom to repay a {@link RunGroupCache}. */
-  private static final int MIN_CACHED_SCAN_COUNT = 3;
-
   private static final DiskWaitListener SCHEDULER =
       new DiskWaitListener() {
         @Override
@@ -174,13 +171,12 @@ public final class KeyedAggregation implements AutoCloseable {
     private final RowSelection selection = new RowSelection();
     private final IdentityHashMap<Filter, ChunkFilter> filters = new IdentityHashMap<>();
     private final Deque<Batch> batches = new ArrayDeque<>();
-    private final MemoryReservation runMemory = new MemoryReservation(context.getMemory());
     private boolean isClosed;
 
     /** Null unless the key of the index is a group key, and the aggregates allow it. */
     private final @Nullable RunAggregator runs =
         keyed.groups().keys().contains(keyed.key()) && RunAggregator.supportsInputs(aggregator)
-            ? new RunAggregator(aggregator, keyed.groups().keys().indexOf(keyed.key()), reader, runMemory)
+            ? new RunAggregator(aggregator, reader)
             : null;
 
     /**
@@ -233,7 +229,7 @@ public final class KeyedAggregation implements AutoCloseable {
       ChunkAggregator chunkAggregator =
           runs == null ? new ChunkAggregator(aggregator, reader) : null;
       if (runs != null) {
-        runs.beginRange(chunksByScan.size() >= MIN_CACHED_SCAN_COUNT ? bounds : null);
+        runs.clearDictionaries();
       }
       ChunkFilter keyFilter =
           new ChunkFilter(
@@ -292,7 +288,6 @@ public final class KeyedAggregation implements AutoCloseable {
           counts.close();
         }
         reader.close();
-        runMemory.close();
       }
     }
   }

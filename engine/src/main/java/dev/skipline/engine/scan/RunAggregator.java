@@ -41,16 +41,6 @@ final class RunAggregator {
   private final @Nullable Vector[] internedValues;
 
   private final @Nullable Object[] dictionaryKeys;
-
-  /** For each such dictionary, the share of a {@link RunGroupCache} tag of each code, or null. */
-  private final int[] @Nullable [] tagsByCode;
-
-  /** The tag of each key's interned values in the current range; that of NULL is 0. */
-  private final List<Long2IntMap> tagsByValue = new ArrayList<>();
-
-  private final int sortedKey;
-  private final RunGroupCache cache;
-  private boolean usesCache;
   private final List<ChunkInput> inputs = new ArrayList<>();
   private final BlockSplitter splitter;
 
@@ -59,11 +49,6 @@ final class RunAggregator {
 
   private final RunEnds ends = new RunEnds(CAPACITY);
   private final int[] lastRows = new int[CAPACITY];
-  private final int[] runTags = new int[CAPACITY];
-  private final int[] missedRuns = new int[CAPACITY];
-  private final int[] missedRows = new int[CAPACITY];
-  private final int[] missedGroups = new int[CAPACITY];
-  private final int[] selectedCodes = new int[CAPACITY];
   private final int[] runGroups = new int[CAPACITY];
   private final int[] rowGroups = new int[CAPACITY];
   private final long[] prefixSums = new long[CAPACITY];
@@ -71,19 +56,12 @@ final class RunAggregator {
   private final long[] runSums = new long[CAPACITY];
   private final long[] zeros = new long[CAPACITY];
 
-  /**
-   * @param sortedKey the index among the aggregator's keys of the one that orders the rows
-   */
-  RunAggregator(Aggregator aggregator, int sortedKey, ChunkReader reader, MemoryReservation memory) {
-    this.sortedKey = sortedKey;
-    cache = new RunGroupCache(memory);
+  RunAggregator(Aggregator aggregator, ChunkReader reader) {
     this.aggregator = aggregator;
     keys = ChunkExpression.compileAll(aggregator.getKeys(), reader);
     codedKeys = new CodedValues.Mapped[keys.size()];
     internedValues = new Vector[keys.size()];
     dictionaryKeys = new Object[keys.size()];
-    tagsByCode = new int[keys.size()][];
-    keys.forEach(_ -> tagsByValue.add(new Long2IntOpenHashMap()));
     codesByKey = new int[keys.size()][CAPACITY];
     List<ChunkExpression> expressions = new ArrayList<>(keys);
     for (AggregateInput input : aggregator.getInputs()) {
@@ -99,15 +77,9 @@ final class RunAggregator {
         .allMatch(input -> input.filter().equals(Expression.TRUE));
   }
 
-  /**
-   * Must follow {@link Aggregator#clearGroups}, which drops the interned values.
-   *
-   * @param keyBounds those of all rows until the next call; null if their keys seldom recur
-   */
-  void beginRange(KeyRanges.@Nullable Bounds keyBounds) {
+  /** Must follow {@link Aggregator#clearGroups}, which drops the interned values. */
+  void clearDictionaries() {
     Arrays.fill(dictionaryKeys, null);
-    tagsByValue.forEach(Long2IntMap::clear);
-    usesCache = keyBounds != null && cache.beginRange(keyBounds.minKey(), keyBounds.maxKey());
   }
 
   /** Adds rows of the reader's current chunk. */
@@ -120,29 +92,10 @@ final class RunAggregator {
       if (mapped != null && !mapped.dictionaryKey().equals(dictionaryKeys[key])) {
         dictionaryKeys[key] = mapped.dictionaryKey();
         internedValues[key] = aggregator.internKeyValues(key, mapped.dictionary());
-        tagsByCode[key] = usesCache && key != sortedKey ? assignTags(key) : null;
       }
     }
     inputs.forEach(input -> input.values().forEach(value -> value.prepareChunk(rowCount)));
     selection.forEachBlock(splitter, this::addBlock);
-  }
-
-  /** Returns null if the values are too many for the key's bits of a tag, or not interned. */
-  private int @Nullable [] assignTags(int key) {
-    int bitCount = RunGroupCache.TAG_BITS / (keys.size() - 1);
-    Long2IntMap known = tagsByValue.get(key);
-    if (!(internedValues[key] instanceof LongVector values)) {
-      return null;
-    }
-    int[] tags = new int[values.size()];
-    for (int code = 0; code < tags.length; code++) {
-      int tag = values.isNull(code) ? 0 : known.computeIfAbsent(values.values()[code], _ -> known.size() + 1);
-      if (tag >>> bitCount != 0) {
-        return null;
-      }
-      tags[code] = tag << (bitCount * (key < sortedKey ? key : key - 1));
-    }
-    return tags;
   }
 
   private void addBlock(RowBlock block) {
@@ -197,68 +150,26 @@ final class RunAggregator {
       }
     }
     int runCount = ends.listRuns(lastRows);
-    if (usesCache && values[sortedKey] instanceof LongVector sorted && computeTags(runCount)) {
-      assignThroughCache(values, sorted.values(), runCount);
-    } else {
-      assignGroups(values, lastRows, runCount, runGroups);
-    }
+    scratchArrays.runReusing(
+        () -> aggregator.assignGroups(selectRunKeys(values, runCount), runGroups));
     return runCount;
   }
 
-  /** Fills {@link #runTags}, and returns false if a key has no tags. */
-  private boolean computeTags(int runCount) {
-    Arrays.fill(runTags, 0, runCount, 0);
-    for (int key = 0; key < codedKeys.length; key++) {
-      int[] tags = tagsByCode[key];
-      if (key == sortedKey) {
-        continue;
-      }
-      if (codedKeys[key] == null || tags == null) {
-        return false;
-      }
-      int[] codes = codesByKey[key];
-      for (int run = 0; run < runCount; run++) {
-        runTags[run] |= tags[codes[lastRows[run]]];
-      }
-    }
-    return true;
-  }
-
-  private void assignThroughCache(@Nullable Vector[] values, long[] sortedKeys, int runCount) {
-    int missCount = cache.findGroups(sortedKeys, lastRows, runTags, runCount, runGroups, missedRuns);
-    for (int miss = 0; miss < missCount; miss++) {
-      missedRows[miss] = lastRows[missedRuns[miss]];
-    }
-    assignGroups(values, missedRows, missCount, missedGroups);
-    for (int miss = 0; miss < missCount; miss++) {
-      int run = missedRuns[miss];
-      runGroups[run] = missedGroups[miss];
-      cache.addGroup(sortedKeys[missedRows[miss]], runTags[run], missedGroups[miss]);
-    }
-  }
-
   /** {@code values} has null for the keys whose {@link #codesByKey} are read. */
-  private void assignGroups(@Nullable Vector[] values, int[] rows, int count, int[] groups) {
-    if (count > 0) {
-      scratchArrays.runReusing(
-          () -> aggregator.assignGroups(selectKeys(values, rows, count), groups));
-    }
-  }
-
-  private Batch selectKeys(@Nullable Vector[] values, int[] rows, int count) {
+  private Batch selectRunKeys(@Nullable Vector[] values, int runCount) {
     List<Vector> selected = new ArrayList<>(values.length);
     for (int key = 0; key < values.length; key++) {
       Vector plain = values[key];
       int[] codes = codesByKey[key];
-      for (int index = 0; plain == null && index < count; index++) {
-        selectedCodes[index] = codes[rows[index]];
+      for (int run = 0; plain == null && run < runCount; run++) {
+        codes[run] = codes[lastRows[run]];
       }
       selected.add(
           plain == null
-              ? ScratchArrays.selectRows(requireNonNull(internedValues[key]), selectedCodes, count)
-              : ScratchArrays.selectRows(plain, rows, count));
+              ? ScratchArrays.selectRows(requireNonNull(internedValues[key]), codes, runCount)
+              : ScratchArrays.selectRows(plain, lastRows, runCount));
     }
-    return new Batch(count, selected);
+    return new Batch(runCount, selected);
   }
 
   private Vector sumRuns(long[] addends, int runCount) {
