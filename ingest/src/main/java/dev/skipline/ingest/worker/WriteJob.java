@@ -282,10 +282,11 @@ public final class WriteJob implements AutoCloseable {
 
   private void checkDependencies(Collection<NodeAddress> dependencies) {
     // A node that was excluded for another reason may still hold runs.
-    List<StorageNodeInfo> candidates =
-        nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
+    Supplier<List<StorageNodeInfo>> listCandidates =
+        () ->
+            nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
     for (StorageNodeInfo node :
-        stallDetector.findStalledNodes(candidates, write.placement().replicaCount())) {
+        stallDetector.findStalledNodes(listCandidates, write.placement().replicaCount())) {
       recordFailure(
           new NodeFailure(
               node.id(),
