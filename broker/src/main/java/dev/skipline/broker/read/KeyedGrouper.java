@@ -6,14 +6,24 @@ import dev.skipline.engine.aggregate.KeyedScan;
 import dev.skipline.planner.access.KeyedPlan;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.storage.part.Part;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Runs the grouping of a {@link KeyedPlan} on the storage nodes. */
 public interface KeyedGrouper {
 
-  /** The chunks of the reads of a {@link KeyedPlan}. */
+  /**
+   * The chunks of the reads of a {@link KeyedPlan}.
+   *
+   * @param isSettled tells the parts of {@code indexTasks} whose groups the nodes may cache
+   */
   record Tasks(
-      ColumnReference key, int bucketCount, List<ScanTask> indexTasks, List<ScanTask> otherTasks) {
+      ColumnReference key,
+      int bucketCount,
+      List<ScanTask> indexTasks,
+      List<ScanTask> otherTasks,
+      Predicate<Part> isSettled) {
 
     /** Whether the nodes return partials, which no consumer can read before they are merged. */
     public boolean returnsPartials(GroupQuery query) {

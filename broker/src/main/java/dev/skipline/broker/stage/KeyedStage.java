@@ -183,17 +183,23 @@ final class KeyedStage extends ConsumerStage {
             query.groups(),
             query.selection().conjuncts(),
             tasks.key(),
-            scans.stream()
-                .map(scan -> new SegmentScan(getFile(scan).id(), scan.chunks(), scan.filter()))
-                .toList(),
+            listScans(scans, false),
             BucketLayout.computeStartHash(bucket, tasks.bucketCount()),
             BucketLayout.computeStartHash(bucket + 1, tasks.bucketCount()),
-            RANGE_DAY_ROW_COUNT * scans.stream().map(scan -> scan.part().day()).distinct().count());
+            RANGE_DAY_ROW_COUNT * scans.stream().map(scan -> scan.part().day()).distinct().count(),
+            listScans(scans, true));
     return new TaskPlan(
         () -> createRequest(keyed, bucket, encoded),
         ScanTask.sumRows(scans),
         preferredNodeId == null ? List.copyOf(holderIds) : List.of(preferredNodeId),
         scans.isEmpty() ? null : holderIds);
+  }
+
+  private List<SegmentScan> listScans(List<ScanTask> scans, boolean isSettled) {
+    return scans.stream()
+        .filter(scan -> tasks.isSettled().test(scan.part()) == isSettled)
+        .map(scan -> new SegmentScan(getFile(scan).id(), scan.chunks(), scan.filter()))
+        .toList();
   }
 
   private ExchangeProtocol.FragmentTask createRequest(

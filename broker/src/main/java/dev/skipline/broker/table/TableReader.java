@@ -40,9 +40,11 @@ import dev.skipline.planner.access.RollupPlan;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
+import dev.skipline.storage.part.FileId;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -182,12 +184,15 @@ public final class TableReader {
       return null;
     }
     PartPruner pruner = scanner.pruner();
+    Set<FileId> settledIds =
+        context.isCacheEnabled() ? keyed.collectSettledPartIds(query.table()) : Set.of();
     var tasks =
         new KeyedGrouper.Tasks(
             keyed.key(),
             keyed.getBucketCount(),
             pruner.planTasks(keyed.indexReads(), _ -> 0),
-            pruner.planTasks(keyed.otherReads(), _ -> 0));
+            pruner.planTasks(keyed.otherReads(), _ -> 0),
+            part -> settledIds.contains(part.getId()));
     try {
       BatchCursor groups =
           requireNonNull(keyedGrouper)

@@ -22,6 +22,8 @@ import java.util.List;
  * @param startHash with {@code endHash}, the half-open range of the bucket's key hashes. A NULL key
  *     counts as the hash 0.
  * @param rangeRowCount the scanned rows whose groups are expected to fit the CPU cache
+ * @param settledScans further scans, which later requests are likely to repeat, so that the node
+ *     may cache their groups
  */
 public record KeyedScan(
     ScanOutput.Groups groups,
@@ -30,7 +32,8 @@ public record KeyedScan(
     List<SegmentScan> scans,
     int startHash,
     int endHash,
-    long rangeRowCount) {
+    long rangeRowCount,
+    List<SegmentScan> settledScans) {
 
   /** The protocol version from which storage nodes run it. */
   public static final int FEATURE_LEVEL = 5;

@@ -1,9 +1,8 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.aggregate.KeyedScan;
 import dev.skipline.engine.plan.SegmentScan;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -12,20 +11,13 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Divides the keys of a {@link KeyedScan} into ranges with about equal rows, by the bounds of its
- * chunks. Only the speed depends on the segments being sorted by the key.
+ * Some chunks of an index, divided into ranges of its key. Only the speed depends on the segments
+ * being sorted by the key. Immutable.
  */
 final class KeyRanges {
 
   /** A chunk of the scan with the index {@code scanIndex}, and bounds of its keys. */
   record Chunk(int scanIndex, int index, int rowCount, long minKey, long maxKey) {}
-
-  /** Inclusive bounds of keys. */
-  record Bounds(long minKey, long maxKey) {
-    boolean containsChunk(Chunk chunk) {
-      return minKey <= chunk.minKey && chunk.maxKey <= maxKey;
-    }
-  }
 
   /** The least key of each range. */
   private final long[] startKeys;
@@ -33,12 +25,8 @@ final class KeyRanges {
   /** The chunks that overlap each range, in the order of their scans. */
   private final List<List<Chunk>> chunksByRange = new ArrayList<>();
 
-  KeyRanges(KeyedScan keyed, SegmentSource segments) {
-    List<Chunk> chunks = new ArrayList<>();
-    for (int scanIndex = 0; scanIndex < keyed.scans().size(); scanIndex++) {
-      chunks.addAll(describeChunks(keyed, scanIndex, segments));
-    }
-    startKeys = chooseStartKeys(chunks, keyed.rangeRowCount());
+  private KeyRanges(long[] startKeys, List<Chunk> chunks) {
+    this.startKeys = startKeys;
     Arrays.stream(startKeys).forEach(_ -> chunksByRange.add(new ArrayList<>()));
     for (Chunk chunk : chunks) {
       chunksByRange
@@ -47,9 +35,36 @@ final class KeyRanges {
     }
   }
 
+  /** Divides {@code chunks} into ranges of about {@code rangeRowCount} rows. */
+  static KeyRanges divideChunks(List<Chunk> chunks, long rangeRowCount) {
+    LongArrayList keys = LongArrayList.of(Long.MIN_VALUE);
+    long rowCount = 0;
+    for (Chunk chunk : chunks.stream().sorted(Comparator.comparingLong(Chunk::minKey)).toList()) {
+      if (rowCount >= rangeRowCount && chunk.minKey > keys.topLong()) {
+        keys.add(chunk.minKey);
+        rowCount = 0;
+      }
+      rowCount += chunk.rowCount;
+    }
+    return new KeyRanges(keys.toLongArray(), chunks);
+  }
+
+  /** Returns the same ranges with other chunks. */
+  KeyRanges withChunks(List<Chunk> chunks) {
+    return new KeyRanges(startKeys, chunks);
+  }
+
+  static List<Chunk> describeChunks(
+      List<SegmentScan> scans, ColumnReference key, SegmentSource segments) {
+    List<Chunk> chunks = new ArrayList<>();
+    for (int scanIndex = 0; scanIndex < scans.size(); scanIndex++) {
+      chunks.addAll(describeChunks(scans.get(scanIndex), scanIndex, key, segments));
+    }
+    return chunks;
+  }
+
   private static List<Chunk> describeChunks(
-      KeyedScan keyed, int scanIndex, SegmentSource segments) {
-    SegmentScan scan = keyed.scans().get(scanIndex);
+      SegmentScan scan, int scanIndex, ColumnReference key, SegmentSource segments) {
     return segments.readSegment(
         scan.segment(),
         segment -> {
@@ -57,7 +72,7 @@ final class KeyRanges {
           for (int index : scan.chunks()) {
             Vector extremes =
                 segment
-                    .openColumn(index, keyed.key().column(), keyed.key().type())
+                    .openColumn(index, key.column(), key.type())
                     .getChunkSynopsis()
                     .getExtremes(0);
             long[] bounds =
@@ -71,19 +86,6 @@ final class KeyRanges {
         });
   }
 
-  private static long[] chooseStartKeys(List<Chunk> chunks, long rangeRowCount) {
-    LongArrayList keys = LongArrayList.of(Long.MIN_VALUE);
-    long rowCount = 0;
-    for (Chunk chunk : chunks.stream().sorted(Comparator.comparingLong(Chunk::minKey)).toList()) {
-      if (rowCount >= rangeRowCount && chunk.minKey > keys.topLong()) {
-        keys.add(chunk.minKey);
-        rowCount = 0;
-      }
-      rowCount += chunk.rowCount;
-    }
-    return keys.toLongArray();
-  }
-
   int getCount() {
     return startKeys.length;
   }
@@ -93,14 +95,12 @@ final class KeyRanges {
     return index >= 0 ? index : ~index - 1;
   }
 
-  /** Returns the bounds of the keys that the chunks, of which there must be one, have in a range. */
-  Bounds computeBounds(int range) {
-    List<Chunk> chunks = listChunks(range);
-    return new Bounds(
-        Math.max(startKeys[range], chunks.stream().mapToLong(Chunk::minKey).min().orElseThrow()),
-        Math.min(
-            range + 1 == startKeys.length ? Long.MAX_VALUE : startKeys[range + 1] - 1,
-            chunks.stream().mapToLong(Chunk::maxKey).max().orElseThrow()));
+  long getMinKey(int range) {
+    return startKeys[range];
+  }
+
+  long getMaxKey(int range) {
+    return range + 1 == startKeys.length ? Long.MAX_VALUE : startKeys[range + 1] - 1;
   }
 
   List<Chunk> listChunks(int range) {

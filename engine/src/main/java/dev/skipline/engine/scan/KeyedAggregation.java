@@ -1,14 +1,11 @@
 package dev.skipline.engine.scan;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import dev.skipline.core.filter.LongDomain;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.filter.Filter;
+import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.CpuScheduler;
@@ -34,9 +31,13 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,13 @@ public final class KeyedAggregation implements AutoCloseable {
   private final KeyedScan keyed;
   private final SegmentSource segments;
   private final ScanContext context;
+
+  /** Null unless the groups of {@link KeyedScan#settledScans} are cached. */
+  private final SettledGroupsCache.@Nullable Entry settled;
+
+  /** The scans that {@link #settled} does not answer, and their chunks. */
+  private final List<SegmentScan> scans;
+
   private final KeyRanges ranges;
   private final Progress progress;
   private final List<ColumnReference> inputColumns;
@@ -76,17 +84,48 @@ public final class KeyedAggregation implements AutoCloseable {
   private final AtomicReference<ScanStatistics> statistics =
       new AtomicReference<>(ScanStatistics.ZERO);
 
-  KeyedAggregation(KeyedScan keyed, SegmentSource segments, Progress progress) {
+  KeyedAggregation(
+      KeyedScan keyed, SegmentSource segments, SettledGroupsCache cache, Progress progress) {
     this.progress = progress;
     this.keyed = keyed;
     this.segments = segments;
     context = segments.context();
-    ranges = callBound(() -> new KeyRanges(keyed, segments));
+    settled = cache.acquireEntry(keyed, this::divideSettledChunks);
+    scans =
+        settled == null
+            ? Stream.concat(keyed.settledScans().stream(), keyed.scans().stream()).toList()
+            : keyed.scans();
+    try {
+      ranges =
+          settled == null
+              ? KeyRanges.divideChunks(describeChunks(scans), keyed.rangeRowCount())
+              : settled.ranges.withChunks(describeChunks(scans));
+    } catch (RuntimeException | Error failure) {
+      releaseSettled();
+      throw failure;
+    }
     progress.expectSteps(ranges.getCount());
     inputColumns = KeyedScan.listInputColumns(keyed.groups());
     inputMemory = new MemoryReservation(context.getMemory());
     while (inputByRange.size() < ranges.getCount()) {
       inputByRange.add(new ArrayList<>());
+    }
+  }
+
+  private List<KeyRanges.Chunk> describeChunks(List<SegmentScan> described) {
+    return callBound(() -> KeyRanges.describeChunks(described, keyed.key(), segments));
+  }
+
+  private KeyRanges divideSettledChunks() {
+    List<KeyRanges.Chunk> chunks = describeChunks(keyed.settledScans());
+    long otherCount = keyed.scans().stream().mapToLong(scan -> scan.chunks().length).sum();
+    return KeyRanges.divideChunks(
+        chunks, keyed.rangeRowCount() * chunks.size() / (1 + chunks.size() + otherCount));
+  }
+
+  private void releaseSettled() {
+    if (settled != null) {
+      settled.close();
     }
   }
 
@@ -166,6 +205,7 @@ public final class KeyedAggregation implements AutoCloseable {
   @Override
   public void close() {
     inputMemory.close();
+    releaseSettled();
   }
 
   private final class RangeCursor implements BatchCursor {
@@ -211,10 +251,9 @@ public final class KeyedAggregation implements AutoCloseable {
     }
 
     private List<Batch> aggregateRange(int range) {
-      aggregator.clearGroups();
-      if (!ranges.listChunks(range).isEmpty()) {
-        addChunks(ranges.listChunks(range), ranges.computeBounds(range));
-      }
+      List<Batch> settledPartials = settled == null ? List.of() : readSettled(settled, range);
+      aggregateChunks(scans, ranges, range);
+      settledPartials.forEach(aggregator::mergePartial);
       for (Batch rows : inputByRange.set(range, List.of())) {
         aggregator.addInput(id -> rows.getColumn(findInputIndex(id)), rows.rowCount());
       }
@@ -227,10 +266,26 @@ public final class KeyedAggregation implements AutoCloseable {
       return List.of();
     }
 
-    private void addChunks(List<KeyRanges.Chunk> chunks, KeyRanges.Bounds bounds) {
+    private List<Batch> readSettled(SettledGroupsCache.Entry entry, int range) {
+      List<Batch> partials = entry.findPartials(range);
+      if (partials == null) {
+        aggregateChunks(keyed.settledScans(), entry.ranges, range);
+        partials = aggregator.buildPartialBatches();
+        entry.addPartials(range, partials);
+      }
+      return partials;
+    }
+
+    /** Replaces the groups with those of one range of {@code source}, which divides the scans. */
+    private void aggregateChunks(List<SegmentScan> sourceScans, KeyRanges source, int range) {
+      aggregator.clearGroups();
+      long minKey = source.getMinKey(range);
+      long maxKey = source.getMaxKey(range);
       Map<Integer, List<KeyRanges.Chunk>> chunksByScan =
-          chunks.stream()
-              .collect(Collectors.groupingBy(KeyRanges.Chunk::scanIndex, TreeMap::new, Collectors.toList()));
+          source.listChunks(range).stream()
+              .collect(
+                  Collectors.groupingBy(
+                      KeyRanges.Chunk::scanIndex, TreeMap::new, Collectors.toList()));
       ChunkAggregator chunkAggregator =
           runs == null ? new ChunkAggregator(aggregator, reader) : null;
       if (runs != null) {
@@ -238,9 +293,9 @@ public final class KeyedAggregation implements AutoCloseable {
       }
       ChunkFilter keyFilter =
           new ChunkFilter(
-              new Filter.InDomain(keyed.key(), LongDomain.ofRange(bounds.minKey(), bounds.maxKey())), reader);
+              new Filter.InDomain(keyed.key(), LongDomain.ofRange(minKey, maxKey)), reader);
       chunksByScan.forEach((scanIndex, scanChunks) -> {
-        SegmentScan scan = keyed.scans().get(scanIndex);
+        SegmentScan scan = sourceScans.get(scanIndex);
         segments.readSegment(
             scan.segment(),
             segment -> {
@@ -248,7 +303,8 @@ public final class KeyedAggregation implements AutoCloseable {
                 ScopedValue.where(ReadPlan.CURRENT, () -> createReadPlan(chunk))
                     .run(() -> {
                       reader.beginChunk(segment, chunk.index());
-                      addChunk(bounds.containsChunk(chunk) ? null : keyFilter, scan.filter(), chunkAggregator);
+                      boolean isInside = minKey <= chunk.minKey() && chunk.maxKey() <= maxKey;
+                      addChunk(isInside ? null : keyFilter, scan.filter(), chunkAggregator);
                       reader.endChunk(0);
                     });
               }
@@ -261,13 +317,16 @@ public final class KeyedAggregation implements AutoCloseable {
     }
 
     private void addChunk(
-        @Nullable ChunkFilter keyFilter, Filter rowFilter, @Nullable ChunkAggregator chunkAggregator) {
+        @Nullable ChunkFilter keyFilter,
+        Filter rowFilter,
+        @Nullable ChunkAggregator chunkAggregator) {
       Cancellation.checkCurrent();
       ChunkFilter filter =
           filters.computeIfAbsent(rowFilter, _ -> new ChunkFilter(rowFilter, reader));
       int rowCount = reader.getRowCount();
       long pages = ColumnChunk.getAllPages(rowCount);
-      selection.selectPages(filter.prunePages(keyFilter == null ? pages : keyFilter.prunePages(pages)), rowCount);
+      selection.selectPages(
+          filter.prunePages(keyFilter == null ? pages : keyFilter.prunePages(pages)), rowCount);
       if (keyFilter != null) {
         keyFilter.retainMatches(selection);
       }

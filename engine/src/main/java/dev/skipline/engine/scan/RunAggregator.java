@@ -1,8 +1,5 @@
 package dev.skipline.engine.scan;
 
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import dev.skipline.core.memory.MemoryReservation;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;

@@ -94,6 +94,7 @@ public final class ScanExecutor implements AutoCloseable {
   /** Prepares {@code keyed}, which runs on the threads that read its cursors. */
   public KeyedAggregation openKeyedScan(
       KeyedScan keyed,
+      SettledGroupsCache cache,
       MemoryBudget memory,
       ResourceAccount account,
       Function<FileId, Segment> segments) {
@@ -103,6 +104,7 @@ public final class ScanExecutor implements AutoCloseable {
             segments,
             prefetchPool,
             new ScanContext(true, memory, DiskScheduler.SHARED.openAccount(account))),
+        cache,
         account.getProgress());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skipline.integration.differential.DifferentialSession.Mode;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
 
   private final Random random = new Random(SEED);
   private DifferentialSession session;
+  private int windowCount;
 
   /** A day has enough rows for several buckets and ranges, one heavy key, and NULL keys. */
   @BeforeEach
@@ -76,6 +78,33 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
     assertThat(session.listProjections(sql.formatted("kind = 1"))).containsExactly("by_visitor");
     assertThat(session.listProjections(sql.formatted("device IN (5, 7)"))).isEmpty();
     session.executeOnBoth("DROP TABLE visits");
+  }
+
+  @Test
+  void slidingWindowScansOnlyItsEdgesOnceItsInnerDaysAreCached() throws Exception {
+    loadRows(6, 180_000);
+    session.executeInEveryMode("SET skipline.distribution = always");
+    for (int round = 0; round < 2; round++) {
+      for (String template : TEMPLATES) {
+        for (int repetition = 0; repetition < 3; repetition++) {
+          session.compareOutcomes(createSlidingQuery(template), Mode.CACHED);
+        }
+      }
+      loadRows(6, 60_000);
+    }
+    // A merge of parts starts a new entry, which the third query reads.
+    assertThat(Stream.generate(() -> createSlidingQuery(TEMPLATES.getFirst())).limit(30))
+        .anySatisfy(sql ->
+            assertThat(session.measureBytesRead(Mode.CACHED, sql))
+                .isLessThan(session.measureBytesRead(Mode.UNCACHED, sql) * 2 / 3));
+  }
+
+  /** Returns a query whose time window has three whole days, and that no earlier query had. */
+  private String createSlidingQuery(String template) {
+    return template.replace(
+        "$w",
+        "at >= timestamp '2024-11-02 01:00' + %d * interval '1 second' AND at < '2024-11-06 13:00'"
+            .formatted(++windowCount));
   }
 
   @Test

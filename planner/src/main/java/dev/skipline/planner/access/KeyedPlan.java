@@ -11,9 +11,13 @@ import dev.skipline.engine.aggregate.KeyedScan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.planner.fragment.FragmentConstants;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -47,13 +51,42 @@ public record KeyedPlan(
   /** With fewer nodes, the sets of filtered rows cost less to merge than the index does to scan. */
   private static final int MIN_FILTERED_COUNT_BUCKETS = 64;
 
-  /** The most rows of {@link #otherReads}: as a share of all, and per bucket, which holds them. */
-  private static final double MAX_OTHER_SHARE = 1.0 / 3;
+  /** Late rows keep adding smaller parts to a day. */
+  private static final int MAX_SETTLED_DAY_PARTS = 8;
+
+  /** The cached groups of one day cost about as much to merge as its rows do to read. */
+  private static final int MIN_SETTLED_PART_COUNT = 2;
+
+  /**
+   * The most rows of {@link #otherReads}: as a share of all, and per bucket, which holds them. Each
+   * costs six times as much as in a plan with partial aggregates.
+   */
+  private static final double MAX_OTHER_SHARE = 1.0 / 6;
 
   private static final long MAX_OTHER_BUCKET_ROWS = 4 << 20;
 
   public int getBucketCount() {
     return indexReads.getFirst().part().getBucketCount();
+  }
+
+  /**
+   * Returns the parts of {@link #indexReads} that the same query would read alike in a later time
+   * window: the main parts of the days that lie inside it, except the newest day.
+   */
+  public Set<FileId> collectSettledPartIds(Table table) {
+    Integer timeColumnId = table.schema().timeColumnId();
+    PartSet parts = table.getParts(index.id());
+    Set<FileId> ids = new HashSet<>();
+    for (PartRead read : indexReads) {
+      Part part = read.part();
+      if (timeColumnId != null
+          && Filters.findDomain(read.filter(), timeColumnId) == null
+          && parts.getCalendarDays().higherKey(part.day()) != null
+          && MAX_SETTLED_DAY_PARTS * part.rowCount() >= parts.countDayRows(part.day())) {
+        ids.add(part.getId());
+      }
+    }
+    return ids.size() < MIN_SETTLED_PART_COUNT ? Set.of() : ids;
   }
 
   /** Returns the columns whose index could serve {@code groups}. */

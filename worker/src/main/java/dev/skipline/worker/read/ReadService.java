@@ -12,6 +12,7 @@ import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.engine.scan.ScanExecutor;
 import dev.skipline.engine.scan.SegmentException;
+import dev.skipline.engine.scan.SettledGroupsCache;
 import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeTask;
@@ -42,6 +43,7 @@ public final class ReadService implements AutoCloseable {
   private final RetainedResults heldResults;
   private final ExchangeTasks exchangeTasks;
   private final ArrayCache arrayCache;
+  private final SettledGroupsCache settledGroups;
   private final ArrayRelay arrayRelay;
   private final StealService stealService;
 
@@ -79,6 +81,7 @@ public final class ReadService implements AutoCloseable {
     heldResults = new RetainedResults(heldResultTimeout, spillSpace);
     exchangeTasks = new ExchangeTasks(client, heldResults, spillSpace);
     arrayCache = new ArrayCache(server.getNodePool());
+    settledGroups = new SettledGroupsCache(server.getNodePool());
     arrayRelay = new ArrayRelay(server, client, arrayCache);
     stealService = new StealService(server);
     this.scanListener = scanListener;
@@ -265,7 +268,8 @@ public final class ReadService implements AutoCloseable {
           request,
           task,
           (keyed, memory) ->
-              executor.openKeyedScan(keyed, memory, task.getAccount(), files::getSegment));
+              executor.openKeyedScan(
+                  keyed, settledGroups, memory, task.getAccount(), files::getSegment));
     } catch (SqlException failure) {
       return reportFailure(failure);
     }
@@ -288,6 +292,7 @@ public final class ReadService implements AutoCloseable {
   public void close() {
     executor.close();
     arrayCache.close();
+    settledGroups.close();
     files.close();
   }
 }
