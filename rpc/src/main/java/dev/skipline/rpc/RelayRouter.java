@@ -228,8 +228,6 @@ public final class RelayRouter {
       relaysByTarget.invalidate(target);
     } else if (relaysByTarget.asMap().put(target, hop) == null) {
       LOGGER.warn("Node {} does not answer directly; writes reach it through {}", target, hop);
-      // The target was only slow if its direct answer follows.
-      var _ = probes.getFirst().thenRun(() -> relaysByTarget.asMap().remove(target, hop));
     }
     return hop != null;
   }

@@ -57,11 +57,11 @@ public record KeyedPlan(
   /** The cached groups of one day cost about as much to merge as its rows do to read. */
   private static final int MIN_SETTLED_PART_COUNT = 2;
 
-  /**
-   * The most rows of {@link #otherReads}: as a share of all, and per bucket, which holds them. Each
-   * costs six times as much as in a plan with partial aggregates.
-   */
-  private static final double MAX_OTHER_SHARE = 1.0 / 6;
+  /** A row that the index lacks costs six times as much as in a plan with partial aggregates. */
+  private static final double MAX_UNCOVERED_SHARE = 1.0 / 6;
+
+  /** The most rows of {@link #otherReads}: as a share of all, and per bucket, which holds them. */
+  private static final double MAX_OTHER_SHARE = 1.0 / 3;
 
   private static final long MAX_OTHER_BUCKET_ROWS = 4 << 20;
 
@@ -185,7 +185,10 @@ public record KeyedPlan(
       return false;
     }
     long otherRowCount = pruner.estimateRows(otherReads);
+    List<PartRead> uncoveredReads =
+        otherReads.stream().filter(read -> read.part().projectionId() != index.id()).toList();
     return otherRowCount <= MAX_OTHER_SHARE * plannedRowCount
+        && pruner.estimateRows(uncoveredReads) <= MAX_UNCOVERED_SHARE * plannedRowCount
         && otherRowCount <= MAX_OTHER_BUCKET_ROWS * getBucketCount()
         && pruner.estimateRows(indexReads)
             <= (hasFilter || countsKey ? MAX_CHEAP_ROW_RATIO : MAX_ROW_RATIO) * plannedRowCount;
