@@ -149,10 +149,11 @@ public final class SqlParser {
           case "deallocate" -> this::parseDeallocate;
           case "insert" -> new WriteParser(tokens, queries)::parseInsert;
           case "truncate" -> new WriteParser(tokens, queries)::parseTruncate;
-          case "update", "delete", "merge" ->
+          case "delete" -> new WriteParser(tokens, queries)::parseDelete;
+          case "update", "merge" ->
               throw SqlException.of(
                   SqlState.FEATURE_NOT_SUPPORTED,
-                  "%s is not supported; remove rows with TRUNCATE or ALTER TABLE ... DROP LOAD",
+                  "%s is not supported; use DELETE and INSERT in one transaction",
                   Ascii.toUpperCase(tokens.peekSymbol(0)));
           case "analyze",
               "call",
@@ -360,5 +361,25 @@ public final class SqlParser {
   private SqlStatement parseDeallocate() {
     tokens.accept("prepare");
     return new SqlStatement.Deallocate(tokens.accept("all") ? null : tokens.readIdentifier());
+  }
+
+  /**
+   * Returns {@code sql} without comments, and with {@code ?} for each string and number. Text that
+   * has no valid tokens becomes a single {@code ?}.
+   */
+  public static String redactLiterals(String sql) {
+    StringBuilder text = new StringBuilder();
+    int end = 0;
+    try {
+      for (Token token : Lexer.readTokens(sql)) {
+        boolean isLiteral = token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.NUMBER;
+        text.append(token.start() > end ? " " : "")
+            .append(isLiteral ? "?" : sql.substring(token.start(), token.end()));
+        end = token.end();
+      }
+    } catch (SqlException _) {
+      return "?";
+    }
+    return text.toString().strip();
   }
 }

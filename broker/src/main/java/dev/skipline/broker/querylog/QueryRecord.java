@@ -1,8 +1,10 @@
 package dev.skipline.broker.querylog;
 
 import com.google.common.base.Ascii;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.sql.SqlParser;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -31,6 +33,10 @@ public record QueryRecord(
   public static final String SUCCESS = "00000";
   private static final long SLOW_STATEMENT_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** The errors of a value without single quotes, which no redaction can tell from a name. */
+  private static final List<SqlState> UNQUOTED_VALUE_STATES =
+      List.of(SqlState.SYNTAX_ERROR, SqlState.UNDEFINED_COLUMN, SqlState.UNDEFINED_TABLE);
+
   /** Returns whether the times of its stages are worth their space in the log and the history. */
   public boolean isSlow() {
     return elapsedNanos >= SLOW_STATEMENT_NANOS;
@@ -42,6 +48,21 @@ public record QueryRecord(
 
   /** Returns a record of bounded size, without parameter values. */
   public QueryRecord abbreviate(int maxTextLength) {
+    return replaceText(Ascii.truncate(text, maxTextLength, "..."));
+  }
+
+  /** Returns a record without literals, comments and parameter values. */
+  public QueryRecord redactValues() {
+    return replaceText(redactText(text, sqlState));
+  }
+
+  static String redactText(String text, @Nullable String sqlState) {
+    return UNQUOTED_VALUE_STATES.stream().anyMatch(state -> state.getCode().equals(sqlState))
+        ? "?"
+        : SqlParser.redactLiterals(text);
+  }
+
+  private QueryRecord replaceText(String newText) {
     return new QueryRecord(
         startTime,
         elapsedNanos,
@@ -50,7 +71,7 @@ public record QueryRecord(
         clientHost,
         workloadGroup,
         applicationName,
-        Ascii.truncate(text, maxTextLength, "..."),
+        newText,
         List.of(),
         sqlState,
         loadVersion,

@@ -198,7 +198,7 @@ final class KeyedStage extends ConsumerStage {
   private List<SegmentScan> listScans(List<ScanTask> scans, boolean isSettled) {
     return scans.stream()
         .filter(scan -> tasks.isSettled().test(scan.part()) == isSettled)
-        .map(scan -> new SegmentScan(getFile(scan).id(), scan.chunks(), scan.filter()))
+        .map(scan -> scan.createSegmentScan(scan.filter()))
         .toList();
   }
 

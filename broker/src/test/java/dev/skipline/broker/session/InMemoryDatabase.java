@@ -25,6 +25,7 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.sort.Sorter;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
@@ -234,6 +235,11 @@ final class InMemoryDatabase implements SessionDatabase {
   }
 
   @Override
+  public long deleteRows(TableSchema table, RowDeletion deletion, QueryContext context) {
+    throw new UnsupportedOperationException("deleteRows");
+  }
+
+  @Override
   public void discardLostFiles(TableSchema table, QueryContext context) {
     throw new UnsupportedOperationException("discardLostFiles");
   }
@@ -288,6 +294,11 @@ final class InMemoryDatabase implements SessionDatabase {
   @Override
   public void stageChanges(long loadVersion, Runnable action) {
     throw new UnsupportedOperationException("stageChanges");
+  }
+
+  @Override
+  public void checkMove(TableSchema table) {
+    throw new UnsupportedOperationException("checkMove");
   }
 
   @Override

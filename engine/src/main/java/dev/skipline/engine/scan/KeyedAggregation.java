@@ -304,7 +304,7 @@ public final class KeyedAggregation implements AutoCloseable {
                     .run(() -> {
                       reader.beginChunk(segment, chunk.index());
                       boolean isInside = minKey <= chunk.minKey() && chunk.maxKey() <= maxKey;
-                      addChunk(isInside ? null : keyFilter, scan.filter(), chunkAggregator);
+                      addChunk(isInside ? null : keyFilter, scan, chunkAggregator);
                       reader.endChunk(0);
                     });
               }
@@ -318,15 +318,16 @@ public final class KeyedAggregation implements AutoCloseable {
 
     private void addChunk(
         @Nullable ChunkFilter keyFilter,
-        Filter rowFilter,
+        SegmentScan scan,
         @Nullable ChunkAggregator chunkAggregator) {
       Cancellation.checkCurrent();
       ChunkFilter filter =
-          filters.computeIfAbsent(rowFilter, _ -> new ChunkFilter(rowFilter, reader));
+          filters.computeIfAbsent(scan.filter(), rowFilter -> new ChunkFilter(rowFilter, reader));
       int rowCount = reader.getRowCount();
       long pages = ColumnChunk.getAllPages(rowCount);
       selection.selectPages(
           filter.prunePages(keyFilter == null ? pages : keyFilter.prunePages(pages)), rowCount);
+      selection.removeDeletedRows(scan.deletedRows(), reader.getChunk());
       if (keyFilter != null) {
         keyFilter.retainMatches(selection);
       }

@@ -2,6 +2,7 @@ package dev.skipline.engine.scan;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryHolder;
 import dev.skipline.core.vector.Batch;
@@ -102,6 +103,7 @@ public final class SettledGroupsCache implements MemoryHolder, AutoCloseable {
         new MemoryBudget(
             "settled groups cache", nodePool.getLimitBytes() / POOL_SHARE_DIVISOR, nodePool);
     memory.setHolder(this);
+    ErasableCaches.registerCache(this, cache -> cache.evictEntries(Long.MAX_VALUE));
   }
 
   /**

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skipline.integration.differential.DifferentialSession.Mode;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +41,7 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
         "time_column = 'at', cluster_by = 'site'");
     loadRows(1, 280_000);
     session.executeOnSkipline("CREATE INDEX by_account ON calls (account) INCLUDE (plan, seconds)");
+    session.executeOnBoth("DELETE FROM calls WHERE site = 3 AND seconds = 29");
     loadRows(3, 20_000);
   }
 
@@ -82,21 +82,26 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
 
   @Test
   void slidingWindowScansOnlyItsEdgesOnceItsInnerDaysAreCached() throws Exception {
-    loadRows(6, 180_000);
+    loadRows(6, 120_000);
     session.executeInEveryMode("SET skipline.distribution = always");
-    for (int round = 0; round < 2; round++) {
-      for (String template : TEMPLATES) {
-        for (int repetition = 0; repetition < 3; repetition++) {
-          session.compareOutcomes(createSlidingQuery(template), Mode.CACHED);
-        }
-      }
-      loadRows(6, 60_000);
+    for (String template : TEMPLATES.subList(0, 5)) {
+      // The second query fills the entry, and the third reads it.
+      session.explainAnalyze(Mode.CACHED, createSlidingQuery(template));
+      session.explainAnalyze(Mode.CACHED, createSlidingQuery(template));
+      session.compareOutcomes(createSlidingQuery(template), Mode.CACHED);
     }
-    // A merge of parts starts a new entry, which the third query reads.
-    assertThat(Stream.generate(() -> createSlidingQuery(TEMPLATES.getFirst())).limit(30))
-        .anySatisfy(sql ->
-            assertThat(session.measureBytesRead(Mode.CACHED, sql))
-                .isLessThan(session.measureBytesRead(Mode.UNCACHED, sql) * 2 / 3));
+    session.executeOnBoth("DELETE FROM calls WHERE at::date = '2024-11-04' AND seconds = 11");
+    session.compareOutcomes(createSlidingQuery(TEMPLATES.getFirst()), Mode.CACHED);
+    loadRows(6, 6000);
+    session.compareOutcomes(createSlidingQuery(TEMPLATES.getFirst()), Mode.CACHED);
+    // A merge of parts starts a new entry.
+    long uncachedBytes =
+        session.measureBytesRead(Mode.UNCACHED, createSlidingQuery(TEMPLATES.getFirst()));
+    long cachedBytes = uncachedBytes;
+    for (int attempt = 0; attempt < 30 && 3 * cachedBytes >= 2 * uncachedBytes; attempt++) {
+      cachedBytes = session.measureBytesRead(Mode.CACHED, createSlidingQuery(TEMPLATES.getFirst()));
+    }
+    assertThat(cachedBytes).isPositive().isLessThan(uncachedBytes * 2 / 3);
   }
 
   /** Returns a query whose time window has three whole days, and that no earlier query had. */

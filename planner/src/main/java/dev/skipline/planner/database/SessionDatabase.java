@@ -29,6 +29,12 @@ public interface SessionDatabase extends Database {
    */
   void recordCopy(Table table, long loadVersion);
 
+  /**
+   * Call after a DELETE. Throws 40001 if the transaction has copied {@code table}, and another one
+   * has since added rows that this one deletes, or has removed or restored any.
+   */
+  void checkMove(TableSchema table);
+
   int getStagedCount();
 
   /** Returns the table that the latest staged change has created. */
@@ -49,6 +55,9 @@ public interface SessionDatabase extends Database {
    * @param replacedLoadIds committed loads whose rows the same commit removes
    */
   TableLoad beginLoad(TableSchema table, @Nullable String loadId, List<String> replacedLoadIds);
+
+  /** Removes rows as one change, and returns their number. */
+  long deleteRows(TableSchema table, RowDeletion deletion, QueryContext context);
 
   /** Returns the action that removes, as a new version, the load that has {@code loadId} now. */
   Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId);

@@ -11,6 +11,7 @@ import dev.skipline.rpc.TaskRequest;
 import dev.skipline.storage.warmup.WarmUp;
 import dev.skipline.worker.read.ReadProtocol.ScanRequest;
 import dev.skipline.worker.store.FileStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -88,6 +89,10 @@ public final class ScanWarmUp implements AutoCloseable {
                 address, ReadProtocol.DISCARD_RESULT, held.resultId(), REPLAY_TIMEOUT);
           }
         });
+  }
+
+  void deleteSamples() throws IOException {
+    samples.deleteSamples();
   }
 
   @Override
