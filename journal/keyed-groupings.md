@@ -38,6 +38,29 @@ rows with equal keys. Rows that the index lacks are shuffled by the index's hash
 In the blend at 100 queries/s, from nothing learned, the index was chosen within 30 s and covered 8 days within 45. The aggregate of aggregates then took 11 to 12 ns per index row:
 a quarter to find groups, a fifth to find runs, and a tenth to copy and verify blocks.
 
+## On 30 nodes
+
+With 1.9 billion rows and 16M subscribers, a week of the aggregate of aggregates cost 5.7 to 7 CPU s, or 17 to 20 ns a row, against 17 s through the exchange. It was still 21% of the blend's CPU.
+A row that the index lacked cost about 320 ns, by the slope over queries with 0 to 870 MB of exchange, so one uncovered day of seven cancelled the gain. Uncovered rows may now be a sixth, not a third.
+
+The figures below are from one node with the rows of one of those buckets: 1.6M a day, and 529,000 keys spread over 30 times as many values. The machine had a load average of 40 to 60.
+They are medians of 10 to 25 queries, in repeated runs.
+
+| CPU ms | A week | A day | Distinct keys in a week |
+|---|---|---|---|
+| Before | 121, 139 | 40, 41 | 71, 101 |
+| Runs found by vector compares, one file check per segment and range, no key filter on inner chunks | 104, 106, 120, 120 | 34, 37 | 96, 99 |
+| The same, with a cache of groups in key order | 111, 118, 121 | 37, 38 | 75, 89 |
+| **The same, with the inner days from `SettledGroupsCache`** | **47, 47, 49** | | **28, 32** |
+
+- **The kernels gained little more than the noise.** Copying the 3.5 bytes of a row from memory and verifying them takes about 1 ns, which is the limit. The other 7 are spread over decoding (15%),
+  finding groups (29%), states (14%), the next aggregation (13%) and opening chunks.
+- **A wrong guess: that the hash table's random accesses were the cost.** A direct-mapped cache whose slots ascend with the key was read in order, but its lookups and the table's inserts
+  together took as long as the table alone. Ranges of 12,000 to 400,000 rows a day all took 100 to 125 ms. It is in commit a31f8d06.
+- **Reading fewer rows worked.** Seven in ten of the costly queries had a window that ended now and slid by minutes, so no final result could be reused. A node keeps the partial groups of the whole days
+  inside the window, about 30 MB, from the second such query on. What is left costs per group, and is about the cost of one day.
+- Caching up to the window's first whole hour would save the two edge days too, about 20 of the 47 ms by the profile, but each load would start a new entry. Not built.
+
 ## What remains
 
 Text keys, joins on the key, and a rollup that is bucketed like an index. A task that cannot read a file is not repeated on another replica: the statement falls back to the exchange.
