@@ -29,7 +29,7 @@ a fourth core with 14 busy loops. Runs before the JIT compiler had settled are l
 That build is one or two steps, so it shows only the slots and the hedging, together. The order and the pings need hundreds of nodes, and were not measured here.
 
 On 30 nodes of 4 cores with 1.9 billion rows, in one run of the blend at 300 queries/s from nothing learned, the subscriber's index was chosen after 64 s. It had all 43 days
-about 110 s later, across an election. In the run before these changes it had 16 days after eight minutes. Other changes were in that run too.
+when the run ended 200 s later, across an election. In the run before these changes, only 16 days were chosen in eight minutes. Other changes were in that run too.
 
 The selection changed with it. An index may displace other projections, where it had to fit the free space. The days beyond a wide index can get a narrow one, and a keyed
 grouping logs the days that its index lacks.
