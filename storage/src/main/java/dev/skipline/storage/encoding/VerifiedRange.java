@@ -19,6 +19,9 @@ final class VerifiedRange {
 
   private static final int WINDOW_BYTES = 16 * BLOCK_BYTES;
   private static final int RING_BYTES = 8 * WINDOW_BYTES;
+
+  /** A sequential read copies up to this many more blocks for each that it has read. */
+  private static final int READ_AHEAD_FACTOR = 6;
   private static final ThreadLocal<Ring> RINGS = ThreadLocal.withInitial(Ring::new);
 
   private static final class Ring {
@@ -88,9 +91,26 @@ final class VerifiedRange {
     int endBlock = from == to ? firstBlock : Math.ceilDiv(to - blockStart, BLOCK_BYTES);
     int missingBlocks = ((1 << endBlock) - (1 << firstBlock)) & ~loadedBlocks;
     if (missingBlocks != 0) {
-      copyBlocks(missingBlocks, blockStart);
+      copyBlocks(missingBlocks | findReadAheadBlocks(missingBlocks, blockStart), blockStart);
     }
     return origin;
+  }
+
+  /**
+   * Returns the next blocks of a sequential read that are in the page cache. One long copy keeps
+   * the processor's prefetcher running, while each short one starts with a cache miss.
+   */
+  private int findReadAheadBlocks(int missingBlocks, int blockStart) {
+    if ((Integer.lowestOneBit(missingBlocks) & loadedBlocks << 1) == 0) {
+      return 0;
+    }
+    int firstBlock = Integer.SIZE - Integer.numberOfLeadingZeros(missingBlocks);
+    int maxCount =
+        Math.min(
+            READ_AHEAD_FACTOR * Integer.bitCount(loadedBlocks),
+            Math.ceilDiv(windowEnd - blockStart, BLOCK_BYTES) - firstBlock);
+    int count = file.countReadableBlocks(offset + blockStart + firstBlock * BLOCK_BYTES, maxCount);
+    return (((1 << count) - 1) << firstBlock) & ~loadedBlocks;
   }
 
   private boolean hasWindow() {

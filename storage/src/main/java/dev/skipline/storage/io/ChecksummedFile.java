@@ -253,7 +253,10 @@ public final class ChecksummedFile implements AutoCloseable {
       int outputPosition = outputOffset + position - offset;
       if (count == BLOCK_BYTES) {
         VerifiedBlockCache.getCurrent().recordUnpinnedRead();
-        var _ = copyBlock(position, end, output, outputPosition);
+        int maxCount = Math.min(MAX_BLOCKS_PER_READ, (end - position) / BLOCK_BYTES);
+        int copiedCount = Math.max(1, countReadableBlocks(position, maxCount));
+        var _ = copyBlocks(position, copiedCount, end, output, outputPosition);
+        count = copiedCount * BLOCK_BYTES;
       } else {
         byte[] block = VerifiedBlockCache.getBlock(this, position, end);
         System.arraycopy(block, start, output, outputPosition, count);
@@ -270,22 +273,40 @@ public final class ChecksummedFile implements AutoCloseable {
   }
 
   /**
-   * Copies the whole block that contains {@code offset}, verifies the copy, and returns its
-   * checksum.
+   * Returns how many consecutive blocks, from the one that contains {@code offset} and up to {@code
+   * maxCount}, can be read without a system call.
+   */
+  public int countReadableBlocks(int offset, int maxCount) {
+    int count = 0;
+    while (count < maxCount && isReadable((offset >>> BLOCK_SHIFT) + count)) {
+      count++;
+    }
+    return count;
+  }
+
+  /**
+   * Copies {@code count} whole blocks from the one that contains {@code offset}, verifies the
+   * copies, and returns the checksum of the last. All but the first must be {@linkplain
+   * #countReadableBlocks readable}.
    *
    * @param readEnd the offset up to which the caller reads, which sizes a read from the disk
    */
-  int copyBlock(int offset, int readEnd, byte[] output, int outputOffset) {
+  int copyBlocks(int offset, int count, int readEnd, byte[] output, int outputOffset) {
     int block = offset >>> BLOCK_SHIFT;
     if (!isReadable(block)) {
       loadBlocks(block, Math.ceilDiv(readEnd, BLOCK_BYTES) - block, offset);
     }
     int start = block << BLOCK_SHIFT;
-    int length = Math.min(BLOCK_BYTES, contentLength - start);
+    int length = Math.min(count * BLOCK_BYTES, contentLength - start);
+    // The cache miss of the first checksum overlaps the copy.
     int checksum = mapping.getInt(getChecksumOffset(block));
     mapping.get(start, output, outputOffset, length);
-    if (Corruption.computeChecksum(output, outputOffset, length) != checksum) {
-      throw createError("checksum mismatch at offset " + start);
+    for (int position = 0; position < length; position += BLOCK_BYTES) {
+      checksum = position == 0 ? checksum : mapping.getInt(getChecksumOffset(++block));
+      int blockLength = Math.min(BLOCK_BYTES, length - position);
+      if (Corruption.computeChecksum(output, outputOffset + position, blockLength) != checksum) {
+        throw createError("checksum mismatch at offset " + (start + position));
+      }
     }
     return checksum;
   }

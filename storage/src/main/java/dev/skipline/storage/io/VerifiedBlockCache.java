@@ -42,7 +42,7 @@ final class VerifiedBlockCache {
   }
 
   /**
-   * Like {@link ChecksummedFile#copyBlock}, into an array that the thread's next call may reuse.
+   * Like {@link ChecksummedFile#copyBlocks} for one block, into an array that the thread's next call may reuse.
    */
   static byte[] getBlock(ChecksummedFile file, int offset, int readEnd) {
     VerifiedBlockCache cache = INSTANCES.get();
@@ -66,7 +66,7 @@ final class VerifiedBlockCache {
     long key = file.getInstanceNumber() << BLOCK_NUMBER_BITS | block;
     int slot = (HashCommon.mix((int) (key / SLOT_COUNT)) + block) & (SLOT_COUNT - 1);
     if (keys[slot] != key) {
-      checksums[slot] = file.copyBlock(offset, readEnd, clearSlot(slot), 0);
+      checksums[slot] = file.copyBlocks(offset, 1, readEnd, clearSlot(slot), 0);
       keys[slot] = key;
     }
     return slot;
