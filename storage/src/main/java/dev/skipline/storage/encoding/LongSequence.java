@@ -151,7 +151,7 @@ abstract sealed class LongSequence
     }
   }
 
-  private boolean prefersBulkRead(int count, int span) {
+  final boolean prefersBulkRead(int count, int span) {
     return count >= MIN_BULK_COUNT && count * getLookupCost() >= span;
   }
 

@@ -30,7 +30,17 @@ final class RunLengthSequence extends LongSequence {
       // A member starts the run after its rank.
       runs[i] = (runs[i] ^ (runs[i] >> 31)) + (~runs[i] >>> 31);
     }
-    runValues.lookUpLongs(runs, 0, to - from, addend, output, offset);
+    int count = to - from;
+    int span = count == 0 ? 0 : runs[count - 1] + 1 - runs[0];
+    if (span > SelectedRange.MAX_ROWS || !runValues.prefersBulkRead(count, span)) {
+      runValues.lookUpLongs(runs, 0, count, addend, output, offset);
+      return;
+    }
+    // Indexes that are sparse among the rows may be dense among the runs.
+    runValues.readLongs(runs[0], runs[0] + span, addend, buffers.values, 0);
+    for (int i = 0; i < count; i++) {
+      output[offset + i] = buffers.values[runs[i] - runs[0]];
+    }
   }
 
   @Override
