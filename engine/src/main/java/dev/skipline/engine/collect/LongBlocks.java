@@ -17,6 +17,7 @@ final class LongBlocks implements BoundedLongSet {
 
   private static final int BLOCK_BYTES = Long.BYTES * BLOCK_WORDS;
   private static final int BYTES_PER_DIRECTORY_ENTRY = 36;
+  private static final int LINE_VALUES = 32;
   private static final int MIN_LIST_LENGTH = 32;
   private static final int MAX_LIST_LENGTH = BLOCK_BYTES / Character.BYTES;
 
@@ -36,6 +37,10 @@ final class LongBlocks implements BoundedLongSet {
   private char[][] lists = {};
   private int[] sizes = {};
   private long[] @Nullable [] bitmaps = {};
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchLists}. */
+  int prefetchedBits;
+
   private int fullListCount;
   private boolean hasRepeats;
 
@@ -96,6 +101,9 @@ final class LongBlocks implements BoundedLongSet {
 
   @Override
   public int addValues(long[] values, int from, int to) {
+    if (to - from >= getMinBatchSize()) {
+      prefetchLists((to - from) / sizes.length);
+    }
     int index = appendValues(values, from, to);
     for (; index < to; index = appendValues(values, index, to)) {
       long block = (values[index] >> Character.SIZE) - firstBlock;
@@ -107,22 +115,20 @@ final class LongBlocks implements BoundedLongSet {
     return index;
   }
 
-  /** Like {@link LongSet#addOffsets}. Returns false and adds nothing outside the range. */
-  boolean addOffsets(long block, char[] offsets, int from, int count) {
-    if (Long.compareUnsigned(block - firstBlock, sizes.length) >= 0) {
-      return false;
-    }
-    int index = (int) (block - firstBlock);
-    for (int start = from, end = from + count; start < end; ) {
-      if (sizes[index] == lists[index].length) {
-        freeList(index);
+  /**
+   * Loads the cache lines that about {@code valueCount} more values of each list will fill. The
+   * misses of these loads overlap, while each miss of a store would stall the appending loop.
+   */
+  private void prefetchLists(int valueCount) {
+    int bits = 0;
+    for (int block = 0; block < sizes.length; block++) {
+      char[] list = lists[block];
+      int end = Math.min(list.length, sizes[block] + valueCount + valueCount / 2 + LINE_VALUES);
+      for (int index = sizes[block]; index < end; index += LINE_VALUES) {
+        bits |= list[index];
       }
-      int copiedCount = Math.min(end - start, lists[index].length - sizes[index]);
-      System.arraycopy(offsets, start, lists[index], sizes[index], copiedCount);
-      sizes[index] += copiedCount;
-      start += copiedCount;
     }
-    return true;
+    prefetchedBits = bits;
   }
 
   /** Stops at a value outside the range or with a full list, so that the loop contains no call. */

@@ -62,14 +62,16 @@ final class LongSet {
   void addValues(long[] values, int count) {
     int index = 0;
     while (index < count) {
-      BoundedLongSet bounded = findBounded();
-      index = bounded == null ? index : bounded.addValues(values, index, count);
+      LongBitmap bitmap = findBounded() instanceof LongBitmap small ? small : null;
+      index = bitmap == null ? index : bitmap.addValues(values, index, count);
       if (index < count) {
         if (bufferSize == buffer.length) {
           freeBuffer();
         }
         int copiedCount =
-            findBounded() != null ? 1 : Math.min(count - index, buffer.length - bufferSize);
+            findBounded() instanceof LongBitmap
+                ? 1
+                : Math.min(count - index, buffer.length - bufferSize);
         System.arraycopy(values, index, buffer, bufferSize, copiedCount);
         bufferSize += copiedCount;
         index += copiedCount;
@@ -85,16 +87,6 @@ final class LongSet {
       freeBuffer();
     }
     buffer[bufferSize++] = value;
-  }
-
-  /** Adds the values of {@code block} whose low 16 bits are {@code offsets[from..from + count)}. */
-  void addOffsets(long block, char[] offsets, int from, int count) {
-    if (findBounded() instanceof LongBlocks blocks && blocks.addOffsets(block, offsets, from, count)) {
-      return;
-    }
-    for (int i = from; i < from + count; i++) {
-      addValue(block << Character.SIZE | offsets[i]);
-    }
   }
 
   /** Adds a {@link LongSection}, whose bytes may be retained. */

@@ -15,16 +15,11 @@ final class LongSets implements GroupValues {
   private final MemoryReservation memory;
   private final LongDeduplicator deduplicator;
   private final OffsetSorter sorter;
-  private final BlockBuffers buffers;
   private LongSet[] sets = {};
   private int groupCount;
 
   LongSets(MemoryReservation memory) {
     this.memory = memory;
-    buffers =
-        new BlockBuffers(
-            memory,
-            (group, block, offsets, from, count) -> sets[group].addOffsets(block, offsets, from, count));
     sorter = new OffsetSorter(memory);
     deduplicator = new LongDeduplicator(memory);
   }
@@ -43,9 +38,6 @@ final class LongSets implements GroupValues {
     LongSet[] setsByGroup = sets;
     long[] values = Vectors.toSortKeys(vector);
     boolean[] nulls = vector.nulls();
-    if (nulls == null && vector.size() > 0 && buffers.addValues(groupIds, values, vector.size(), groupCount)) {
-      return;
-    }
     if (nulls == null && vector.size() > 0 && isOneGroup(groupIds, vector.size())) {
       setsByGroup[groupIds[0]].addValues(values, vector.size());
       return;
@@ -72,7 +64,6 @@ final class LongSets implements GroupValues {
 
   @Override
   public List<Vector> serializeGroups(int from, int count) {
-    buffers.drainBuffers();
     return List.of(
         ByteRange.concatenateRows(
             count, row -> sets[from + row].serialize(sorter), memory::addBytes));
@@ -80,13 +71,11 @@ final class LongSets implements GroupValues {
 
   @Override
   public long countValues(int group) {
-    buffers.drainBuffers();
     return sets[group].countValues();
   }
 
   @Override
   public Vector readValues(int group, DataType type) {
-    buffers.drainBuffers();
     long[] keys = sets[group].listValues();
     return Vectors.fromSortKeys(type, keys.length, keys, null);
   }

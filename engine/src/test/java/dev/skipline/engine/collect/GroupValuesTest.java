@@ -147,50 +147,6 @@ class GroupValuesTest {
     }
   }
 
-  /** Groups are added and the range grows between batches, until the buffers may overflow. */
-  @Test
-  void setsOfBufferedValuesHoldEachValueOnce() {
-    for (int seed = 0; seed < 12; seed++) {
-      Random random = new Random(seed);
-      long base = new long[] {-3_000_000, Long.MIN_VALUE, Long.MAX_VALUE - (1L << 27)}[seed % 3];
-      GroupValues sets = createSets(DataType.BIGINT, TestRows.createBudget());
-      List<LongStream.Builder> added = new ArrayList<>();
-      int groupCount = GROUP_COUNT;
-      for (int batch = 0; batch < 200; batch++) {
-        groupCount += seed % 4 > 1 && random.nextInt(12) == 0 ? 1 : 0;
-        sets.ensureCapacity(groupCount);
-        while (added.size() < groupCount) {
-          added.add(LongStream.builder());
-        }
-        long span = seed % 2 == 0 ? 1 << 23 : 1 << (20 + batch / 25);
-        long[] values = random.longs(1 + random.nextInt(8192), base, base + span).toArray();
-        int[] groupIds = new int[values.length];
-        for (int row = 0; row < values.length; row++) {
-          groupIds[row] = (int) Math.pow(groupCount + 1, random.nextDouble()) - 1;
-          added.get(groupIds[row]).add(values[row]);
-        }
-        sets.addValues(groupIds, LongVector.of(values));
-      }
-
-      GroupValues source = sets;
-      if (seed % 3 == 1) {
-        source = createSets(DataType.BIGINT, TestRows.createBudget());
-        source.ensureCapacity(groupCount);
-        source.addSerialized(
-            Vectors.createSequence(0, groupCount), sets.serializeGroups(0, groupCount));
-      }
-      for (int group = 0; group < groupCount; group++) {
-        long[] expected = added.get(group).build().sorted().distinct().toArray();
-        if (seed % 3 == 2) {
-          assertThat(source.countValues(group)).as("seed %d", seed).isEqualTo(expected.length);
-        }
-        long[] actual = Vectors.toSortKeys(source.readValues(group, DataType.BIGINT));
-        Arrays.sort(actual);
-        assertThat(Arrays.equals(actual, expected)).as("seed %d", seed).isTrue();
-      }
-    }
-  }
-
   /**
    * The range grows from a bitmap to blocks, some of which fill up, and may then become too wide.
    */
