@@ -78,6 +78,10 @@ final class PartitionAggregator implements AutoCloseable {
     aggregator.visitPartialBatches(maxBatchRows, visitor);
   }
 
+  boolean hasUnboundedState() {
+    return aggregator.hasUnboundedState();
+  }
+
   /** Returns the final or else the partial batches of a partition, with unique, decoded keys. */
   List<Batch> buildGroups(RadixBuffer source, int partition, boolean isFinal) {
     readPartition(List.of(source), partition, false, null);

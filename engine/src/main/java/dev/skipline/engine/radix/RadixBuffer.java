@@ -94,7 +94,7 @@ public final class RadixBuffer implements AutoCloseable {
       return;
     }
     try (PartitionAggregator aggregator = new PartitionAggregator(aggregation, true)) {
-      long stateBytes = estimateStateBytes(aggregator);
+      long stateBytes = estimateStateBytes(aggregator, !isMemoryScarce && aggregator.hasUnboundedState());
       if (byteCount >= (isMemoryScarce ? 2 : MIN_SHRINK_RATIO) * stateBytes) {
         compactRows(aggregator);
         stateBytes = getByteCount();
@@ -105,8 +105,12 @@ public final class RadixBuffer implements AutoCloseable {
     }
   }
 
-  /** Extrapolates from a partition that is too small to hold a frequent key. */
-  private long estimateStateBytes(PartitionAggregator aggregator) {
+  /**
+   * Extrapolates from a partition that is too small to hold a frequent key.
+   *
+   * @param growsWithRows whether to assume that a frequent key has a state as much larger
+   */
+  private long estimateStateBytes(PartitionAggregator aggregator, boolean growsWithRows) {
     long totalRowCount = 0;
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       totalRowCount += countRows(partition);
@@ -115,6 +119,7 @@ public final class RadixBuffer implements AutoCloseable {
     while (countRows(sample) * PARTITION_COUNT > totalRowCount) {
       sample++;
     }
+    long sampleRowCount = countRows(sample);
     AtomicLong byteCount = new AtomicLong();
     aggregator.aggregatePartition(
         List.of(this),
@@ -124,7 +129,8 @@ public final class RadixBuffer implements AutoCloseable {
           int cellBytes = aggregation.packCell(0, partial, true).getByteCount();
           byteCount.addAndGet(Math.max(cellBytes, (long) Long.BYTES * partial.rowCount()));
         });
-    return byteCount.get() * PARTITION_COUNT;
+    return byteCount.get()
+        * (growsWithRows && sampleRowCount > 0 ? totalRowCount / sampleRowCount : PARTITION_COUNT);
   }
 
   private void compactRows(PartitionAggregator aggregator) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * pattern. Filters decode only the rows whose code does not decide the outcome.
  */
 final class DirectTextChunk extends CodedChunk {
+  private static final byte[] LEAST_NONEMPTY = {0};
+
   private final TextSequence strings;
   private final @Nullable TextPattern pattern;
 
@@ -96,6 +98,9 @@ final class DirectTextChunk extends CodedChunk {
   private boolean compareStrings(
       TextDomain domain, CodeSet certain, int page, long[] bitmap, int[] rows) {
     long[] certainRows = findPageMatches(certain, page, page + 1);
+    if (strings instanceof HeapText heap && comparesWithEmptyString(domain)) {
+      return retainByLength(heap, domain, certainRows, page, bitmap);
+    }
     int selectedCount = 0;
     int count = 0;
     for (int word = 0; word < PAGE_WORDS; word++) {
@@ -123,6 +128,29 @@ final class DirectTextChunk extends CodedChunk {
       first = end;
     }
     return selectedCount > 0;
+  }
+
+  /** Whether {@code domain} has either all strings that are not empty, or none of them. */
+  private static boolean comparesWithEmptyString(TextDomain domain) {
+    byte[][] bounds = domain.bounds();
+    return bounds.length > 0 && Arrays.compareUnsigned(bounds[bounds.length - 1], LEAST_NONEMPTY) <= 0;
+  }
+
+  /** Like {@link #compareStrings}, without decoding any. */
+  private boolean retainByLength(
+      HeapText heap, TextDomain domain, long[] certainRows, int page, long[] bitmap) {
+    long[] emptyRows =
+        heap.findEmptyStrings(page * PAGE_ROWS, Math.min(getRowCount(), (page + 1) * PAGE_ROWS));
+    long matchesEmpty = domain.contains(LEAST_NONEMPTY, 0, 0) ? -1L : 0;
+    long matchesOthers = domain.contains(LEAST_NONEMPTY, 0, 1) ? -1L : 0;
+    long remainingRows = 0;
+    for (int word = 0; word < PAGE_WORDS; word++) {
+      int index = page * PAGE_WORDS + word;
+      bitmap[index] &=
+          certainRows[index] | (emptyRows[word] & matchesEmpty) | (~emptyRows[word] & matchesOthers);
+      remainingRows |= bitmap[index];
+    }
+    return remainingRows != 0;
   }
 
   @Override

@@ -161,6 +161,18 @@ final class HeapText implements TextSequence {
     return decodeStrings(stored, ends, count);
   }
 
+  /** Returns a bit for each of up to a page of strings from {@code from}, set if it is empty. */
+  long[] findEmptyStrings(int from, int to) {
+    int[] offsets = new int[to - from + 1];
+    offsets[0] = getStart(from);
+    endOffsets.readInts(from, to, offsets, 1);
+    long[] words = new long[PAGE_WORDS];
+    for (int index = 0; index < to - from; index++) {
+      words[index / Long.SIZE] |= (offsets[index] == offsets[index + 1] ? 1L : 0) << index;
+    }
+    return words;
+  }
+
   private int getStart(int index) {
     return index == 0 ? 0 : (int) endOffsets.get(index - 1);
   }
