@@ -201,19 +201,27 @@ final class GroupAssigner {
   /** Returns the group of each combination, in an array that the next call overwrites. */
   int[] mapCombinations(int[] combinations, int count) {
     growBuffers(count);
-    int[] missingRows = codes;
+    int[] groups = groupsByCombination;
+    int[] output = groupIds;
+    int signs = 0;
+    for (int row = 0; row < count; row++) {
+      int group = groups[combinations[row]];
+      output[row] = group;
+      signs |= group;
+    }
+    if (signs < 0) {
+      assignMissingGroups(combinations, codes, listMissingRows(count, codes));
+    }
+    return output;
+  }
+
+  private int listMissingRows(int count, int[] rows) {
     int missingCount = 0;
     for (int row = 0; row < count; row++) {
-      int group = groupsByCombination[combinations[row]];
-      groupIds[row] = group;
-      if (group < 0) {
-        missingRows[missingCount++] = row;
-      }
+      rows[missingCount] = row;
+      missingCount += groupIds[row] >>> 31;
     }
-    if (missingCount > 0) {
-      assignMissingGroups(combinations, missingRows, missingCount);
-    }
-    return groupIds;
+    return missingCount;
   }
 
   private void assignMissingGroups(int[] combinations, int[] rows, int count) {

@@ -187,6 +187,33 @@ class NarrowScanTest extends ScanFixture {
     }
   }
 
+  /** The strings are too long for a pattern and too diverse for a dictionary. */
+  @Test
+  void emptyStringsAreFoundByTheirOffsets() throws IOException {
+    List<Batch> batches = new ArrayList<>();
+    for (int nullShare : new int[] {0, 1}) {
+      IntFunction<Object> texts =
+          _ ->
+              switch (random.nextInt(nullShare == 0 ? 1 : 0, 40)) {
+                case 0 -> null;
+                case 1, 2 -> "";
+                case 3 -> "\u0001";
+                default -> "https://example.org/".repeat(random.nextInt(5)) + random.nextLong();
+              };
+      batches.add(buildChunk(List.of(row -> (long) row, row -> row % 7L, _ -> 0.0, texts)));
+    }
+    addSegment(batches);
+    for (String operator : List.of("=", "<>", ">", "<=", "is_distinct")) {
+      Expression comparison = createCall(operator, ZONE, "");
+      for (Expression predicate :
+          List.of(comparison, createCall("or", comparison, createCall("is_null", ZONE)))) {
+        checkGroups(
+            createCall("and", createCall("<>", KEY, 3), predicate),
+            new ScanOutput.Groups(List.of(KEY), List.of(createAggregate("sum", NUMBER))));
+      }
+    }
+  }
+
   @Test
   void codedKeysEqualTheirValues() throws IOException {
     addSegment(IntStream.range(0, 2 * CHUNK_COUNT).mapToObj(_ -> generateChunk(3)).toList());
