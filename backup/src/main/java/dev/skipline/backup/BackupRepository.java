@@ -76,7 +76,16 @@ public final class BackupRepository {
    *
    * @param summary null if it is damaged
    */
-  public record Listing(String name, State state, @Nullable BackupSummary summary) {}
+  public record Listing(String name, State state, @Nullable BackupSummary summary) {
+    /** Whether this backup or another of {@code backups} shows that it may hold erased rows. */
+    public boolean holdsErasedRows(List<Listing> backups) {
+      return summary != null
+          && backups.stream()
+              .anyMatch(other ->
+                  other.summary != null
+                      && summary.loadVersion() < other.summary.cleanLoadVersion());
+    }
+  }
 
   private final ObjectStore store;
 
@@ -172,7 +181,7 @@ public final class BackupRepository {
   }
 
   /** Like {@link #listCheckedBackups}, but every backup with a catalog counts as complete. */
-  List<Listing> listBackups() throws IOException {
+  public List<Listing> listBackups() throws IOException {
     return listBackups(Instant.now());
   }
 

@@ -12,6 +12,7 @@ import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.sql.Query;
 import dev.skipline.storage.warmup.WarmUp;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -86,6 +87,10 @@ public final class QueryWarmUp implements AutoCloseable {
         }
       }
     }
+  }
+
+  void deleteSamples() throws IOException {
+    samples.deleteSamples();
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.Settings;
 import dev.skipline.broker.transaction.TransactionStatus;
 import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlParser;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -48,7 +49,19 @@ final class SessionActivity {
     clientAddress = address;
   }
 
-  void beginStatement(String text) {
+  synchronized void redactStatement() {
+    Status previous = status;
+    status =
+        new Status(
+            previous.state,
+            previous.changeTime,
+            previous.transactionTime,
+            previous.queryTime,
+            SqlParser.redactLiterals(previous.text),
+            previous.applicationName);
+  }
+
+  synchronized void beginStatement(String text) {
     Instant now = Instant.now();
     Status previous = status;
     status =
@@ -61,7 +74,7 @@ final class SessionActivity {
             previous.applicationName);
   }
 
-  void beginIdlePeriod(TransactionStatus transaction, Settings settings) {
+  synchronized void beginIdlePeriod(TransactionStatus transaction, Settings settings) {
     Status previous = status;
     status =
         new Status(

@@ -8,8 +8,10 @@ import dev.skipline.broker.statement.SharedSnapshot;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.RelationName;
@@ -226,6 +228,22 @@ public final class Transaction {
   public void stageCreation(Runnable action, long loadVersion) {
     hasMetadataChange = true;
     database.stageChanges(loadVersion, action);
+  }
+
+  /** Stages a DELETE, after {@link #stageChanges}, and returns the number of its rows. */
+  public long stageDeletion(TableSchema table, RowDeletion deletion, QueryContext context) {
+    // A later statement of the request must not commit it early.
+    hasMetadataChange = true;
+    long[] rowCount = {0};
+    database.stageChanges(
+        Long.MAX_VALUE, () -> rowCount[0] = database.deleteRows(table, deletion, context));
+    return rowCount[0];
+  }
+
+  /** Stages the beginning of an erasure, before its {@link #stageDeletion}. */
+  public void stageErasure(SchemaChange.BeginErasure erasure, QueryContext context) {
+    hasMetadataChange = true;
+    database.stageChanges(Long.MAX_VALUE, () -> database.changeSchema(erasure, context));
   }
 
   /** Lets the next snapshot include the pending definition. */
