@@ -94,7 +94,8 @@ public final class RadixBuffer implements AutoCloseable {
       return;
     }
     try (PartitionAggregator aggregator = new PartitionAggregator(aggregation, true)) {
-      long stateBytes = estimateStateBytes(aggregator, !isMemoryScarce && aggregator.hasUnboundedState());
+      long stateBytes =
+          estimateStateBytes(aggregator, !isMemoryScarce && aggregator.hasUnboundedState());
       if (byteCount >= (isMemoryScarce ? 2 : MIN_SHRINK_RATIO) * stateBytes) {
         compactRows(aggregator);
         stateBytes = getByteCount();

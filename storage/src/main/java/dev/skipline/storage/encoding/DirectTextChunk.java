@@ -133,7 +133,8 @@ final class DirectTextChunk extends CodedChunk {
   /** Whether {@code domain} has either all strings that are not empty, or none of them. */
   private static boolean comparesWithEmptyString(TextDomain domain) {
     byte[][] bounds = domain.bounds();
-    return bounds.length > 0 && Arrays.compareUnsigned(bounds[bounds.length - 1], LEAST_NONEMPTY) <= 0;
+    return bounds.length > 0
+        && Arrays.compareUnsigned(bounds[bounds.length - 1], LEAST_NONEMPTY) <= 0;
   }
 
   /** Like {@link #compareStrings}, without decoding any. */
@@ -147,7 +148,9 @@ final class DirectTextChunk extends CodedChunk {
     for (int word = 0; word < PAGE_WORDS; word++) {
       int index = page * PAGE_WORDS + word;
       bitmap[index] &=
-          certainRows[index] | (emptyRows[word] & matchesEmpty) | (~emptyRows[word] & matchesOthers);
+          certainRows[index]
+              | (emptyRows[word] & matchesEmpty)
+              | (~emptyRows[word] & matchesOthers);
       remainingRows |= bitmap[index];
     }
     return remainingRows != 0;

@@ -22,6 +22,7 @@ final class VerifiedRange {
 
   /** A sequential read copies up to this many more blocks for each that it has read. */
   private static final int READ_AHEAD_FACTOR = 6;
+
   private static final ThreadLocal<Ring> RINGS = ThreadLocal.withInitial(Ring::new);
 
   private static final class Ring {

@@ -42,7 +42,8 @@ final class VerifiedBlockCache {
   }
 
   /**
-   * Like {@link ChecksummedFile#copyBlocks} for one block, into an array that the thread's next call may reuse.
+   * Like {@link ChecksummedFile#copyBlocks} for one block, into an array that the thread's next
+   * call may reuse.
    */
   static byte[] getBlock(ChecksummedFile file, int offset, int readEnd) {
     VerifiedBlockCache cache = INSTANCES.get();
