@@ -12,11 +12,8 @@ import jdk.incubator.vector.VectorOperators;
  * is aggregated in SIMD lanes, while each of its rows would wait for the store of the row before.
  */
 final class CodeRuns {
-  /** The least mean length that repays the reduction of a run's lanes. */
-  private static final int MIN_RUN_ROWS = 12;
-
   /** The search ends once it has found so many runs more than the rows so far allow. */
-  private static final int MAX_EXCESS_RUNS = 32;
+  private static final int MAX_EXCESS_RUNS = 16;
 
   /** The first row of each run, and then the row count. */
   private int[] starts = {};
@@ -24,10 +21,9 @@ final class CodeRuns {
   private int[] runCodes = {};
   private int runCount;
 
-  /** Finds the runs of {@code codes[0..rowCount)}, and returns false if they are too short. */
-  boolean findRuns(int[] codes, int rowCount) {
-    starts =
-        IntArrays.grow(starts, rowCount / MIN_RUN_ROWS + MAX_EXCESS_RUNS + 2 * INT_LANES + 2, 0);
+  /** Finds the runs of {@code codes[0..rowCount)}, unless their mean length is too short. */
+  boolean findRuns(int[] codes, int rowCount, int minRunRows) {
+    starts = IntArrays.grow(starts, rowCount / minRunRows + MAX_EXCESS_RUNS + 2 * INT_LANES + 2, 0);
     int count = 1;
     int row = 1;
     for (; row <= rowCount - INT_LANES; row += INT_LANES) {
@@ -41,7 +37,7 @@ final class CodeRuns {
       for (changes &= changes - 1; changes != 0; changes &= changes - 1) {
         starts[count++] = row + Long.numberOfTrailingZeros(changes);
       }
-      if ((count - MAX_EXCESS_RUNS) * MIN_RUN_ROWS > row) {
+      if ((count - MAX_EXCESS_RUNS) * minRunRows > row) {
         return false;
       }
     }
@@ -49,7 +45,7 @@ final class CodeRuns {
       starts[count] = row;
       count += codes[row] == codes[row - 1] ? 0 : 1;
     }
-    if (count * MIN_RUN_ROWS > rowCount) {
+    if (count * minRunRows > rowCount) {
       return false;
     }
 

@@ -24,6 +24,12 @@ final class SlotRows {
 
   static final int MAX_MASKED_CODES = MAX_MASKED_PASSES * OffsetKernels.PASS_CODE_COUNT;
 
+  /**
+   * The mean length that repays the reduction of a run's lanes, for each replica. Rows that use
+   * replicas in turn wait less for each other.
+   */
+  private static final int MIN_RUN_ROWS = 12;
+
   private final int[] lanes = new int[OffsetKernels.PASS_CODE_COUNT * INT_LANES];
   private final int[] rowCounts = new int[MAX_MASKED_CODES];
   private final CodeRuns runs = new CodeRuns();
@@ -48,7 +54,7 @@ final class SlotRows {
     hasRuns =
         newCodes != null
             && codeCount > OffsetKernels.PASS_CODE_COUNT
-            && runs.findRuns(newCodes, rowCount);
+            && runs.findRuns(newCodes, rowCount, MIN_RUN_ROWS * replicaCount);
     sums = LongArrays.grow(sums, hasRuns ? runs.getRunCount() : 0, 0);
   }
 
