@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TimeBucket;
@@ -25,7 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -85,10 +86,10 @@ public final class PeriodResults {
    * Returns the final groups of a query that {@link #hasLargeStates}, unless it has no whole period
    * or may have many groups.
    *
-   * @param countValues estimates the distinct values of the column with an ID
+   * @param countGroups estimates the groups of some keys
    */
-  public Optional<List<Batch>> readGroups(IntToDoubleFunction countValues) {
-    SeriesShape shape = SeriesShape.matchQuery(query, countValues);
+  public Optional<List<Batch>> readGroups(ToDoubleFunction<List<Expression>> countGroups) {
+    SeriesShape shape = SeriesShape.matchQuery(query, countGroups);
     if (shape == null || shape.estimateGroupCount() > MAX_GROUP_COUNT) {
       return Optional.empty();
     }

@@ -1,8 +1,6 @@
 package dev.skipline.broker.cache;
 
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expression.ColumnReference;
-import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TimeBucket;
 import dev.skipline.core.type.Representation;
@@ -10,7 +8,7 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.WindowedPredicate;
 import dev.skipline.planner.database.TableQuery;
 import java.util.List;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +21,10 @@ public record SeriesShape(
   /**
    * Returns null unless the grouping {@code query} has such a key and stored rows.
    *
-   * @param countValues estimates the distinct values of the column with an ID
+   * @param countGroups estimates the groups of the other keys
    */
   public static @Nullable SeriesShape matchQuery(
-      TableQuery query, IntToDoubleFunction countValues) {
+      TableQuery query, ToDoubleFunction<List<Expression>> countGroups) {
     List<Expression> keys = ((ScanOutput.Groups) query.output()).keys();
     for (Expression key : keys) {
       TimeBucket bucket =
@@ -37,20 +35,19 @@ public record SeriesShape(
       WindowedPredicate window = WindowedPredicate.of(query.table(), query.predicate());
       LongDomain times = window.findStoredTimes(query.table());
       if (bucket.column().equals(window.timeColumn()) && !times.isEmpty()) {
-        double groupCount = 1;
-        for (ColumnReference column :
-            Expressions.collectColumns(
-                keys.stream().filter(other -> !other.equals(key)).toList(), List.of())) {
-          groupCount *= countValues.applyAsDouble(column.column());
-        }
-        return new SeriesShape(keys.indexOf(key), bucket, times, groupCount);
+        List<Expression> otherKeys = keys.stream().filter(other -> !other.equals(key)).toList();
+        return new SeriesShape(
+            keys.indexOf(key), bucket, times, countGroups.applyAsDouble(otherKeys));
       }
     }
     return null;
   }
 
+  public double countBuckets() {
+    return 1 + times.measureLength() / bucket.findBucketTimes(times.bounds()[0]).measureLength();
+  }
+
   public double estimateGroupCount() {
-    return groupsPerBucket
-        * (1 + times.measureLength() / bucket.findBucketTimes(times.bounds()[0]).measureLength());
+    return groupsPerBucket * countBuckets();
   }
 }

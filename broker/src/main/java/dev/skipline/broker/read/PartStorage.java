@@ -20,6 +20,11 @@ public interface PartStorage extends SynopsisSource {
     return false;
   }
 
+  /** Whether every storage node has the features of this protocol version. */
+  default boolean hasFeatureLevel(int featureLevel) {
+    return false;
+  }
+
   /** Returns null if the storage nodes run no fragments. */
   default @Nullable KeyedGrouper getKeyedGrouper() {
     return null;

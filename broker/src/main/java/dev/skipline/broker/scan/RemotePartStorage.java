@@ -70,6 +70,11 @@ public final class RemotePartStorage implements PartStorage {
   }
 
   @Override
+  public boolean hasFeatureLevel(int featureLevel) {
+    return router.getFeatureLevel() >= featureLevel;
+  }
+
+  @Override
   public boolean expectsRemoteMerge(long tableId, ScanOutput.Groups groups, long rowCount) {
     return rowCount >= Router.MIN_WIDE_SCAN_ROWS && router.isWideGrouping(tableId, groups);
   }

@@ -1,8 +1,5 @@
 package dev.skipline.broker.table;
 
-import java.util.function.Function;
-import dev.skipline.engine.plan.GroupSelection;
-import dev.skipline.engine.aggregate.GroupFilter;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.cache.GroupCollector;
@@ -18,6 +15,8 @@ import dev.skipline.broker.read.PartStorage;
 import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.broker.read.RowCursor;
 import dev.skipline.broker.topgroups.ExtremeRowGroupsReader;
+import dev.skipline.broker.topgroups.KeyCardinality;
+import dev.skipline.broker.topgroups.RangedGroupsReader;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.broker.topgroups.TopGroupsQuery;
 import dev.skipline.broker.topgroups.TopGroupsReader;
@@ -29,6 +28,8 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.engine.aggregate.GroupFilter;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.AccessPlanner;
@@ -39,11 +40,13 @@ import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.ReadObserver;
 import dev.skipline.planner.access.RollupPlan;
 import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.WindowedPredicate;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -212,13 +215,16 @@ public final class TableReader {
       return Optional.empty();
     }
     return new PeriodResults(scanner, cache, query, other -> collectGroups(other, false))
-        .readGroups(this::countValues);
+        .readGroups(createCardinality(List.of())::estimateGroups);
   }
 
-  private double countValues(int columnId) {
-    return new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context)
-        .describeColumn(query.table(), columnId)
-        .distinctCount();
+  private KeyCardinality createCardinality(List<PartRead> reads) {
+    var statistics = new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context);
+    return new KeyCardinality(
+        scanner,
+        history,
+        reads,
+        id -> statistics.describeColumn(query.table(), id).distinctCount());
   }
 
   /**
@@ -226,11 +232,7 @@ public final class TableReader {
    * groups, so their truncated partials prove no group complete, and a top-N plan would scan at
    * least twice.
    */
-  private boolean isSmallSeries(List<PartRead> reads) {
-    SeriesShape shape =
-        PartRead.sumRows(reads) < MIN_SERIES_ROWS
-            ? null
-            : SeriesShape.matchQuery(query, this::countValues);
+  private boolean isSmallSeries(@Nullable SeriesShape shape, List<PartRead> reads) {
     return shape != null
         && shape.groupsPerBucket() <= MAX_SERIES_BUCKET_GROUPS
         && shape.estimateGroupCount() * MIN_SERIES_GROUP_ROWS
@@ -280,9 +282,27 @@ public final class TableReader {
     Function<Expression, List<Batch>> restrictedReader =
         restriction -> readRestrictedGroups(restriction, groupQuery.selection());
     if (top != null) {
+      KeyCardinality cardinality = createCardinality(reads);
       if (groupQuery.groups().aggregates().stream().allMatch(AggregateStates::isCompact)
-          && isSmallSeries(reads)) {
-        return Optional.empty();
+          && PartRead.sumRows(reads) >= MIN_SERIES_ROWS) {
+        SeriesShape series = SeriesShape.matchQuery(query, cardinality::estimateGroups);
+        Optional<List<Batch>> ranged =
+            rollups.steps().isEmpty()
+                ? new RangedGroupsReader(
+                        scanner,
+                        cache,
+                        history,
+                        cardinality,
+                        reads,
+                        WindowedPredicate.of(query.table(), query.predicate()).remainder(),
+                        top,
+                        series,
+                        this::readOtherGroups)
+                    .readGroups()
+                : Optional.empty();
+        if (ranged.isPresent() || isSmallSeries(series, reads)) {
+          return ranged;
+        }
       }
       return new TopGroupsReader(
               scanner,
@@ -291,7 +311,9 @@ public final class TableReader {
               rollups,
               reads,
               top,
-              this::readOtherGroups, restrictedReader)
+              cardinality,
+              this::readOtherGroups,
+              restrictedReader)
           .readGroups();
     }
     return rollups.steps().isEmpty()

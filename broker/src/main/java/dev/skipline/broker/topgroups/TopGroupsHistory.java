@@ -22,6 +22,12 @@ public final class TopGroupsHistory {
   /** The shapes for which {@link ExtremeRowGroupsReader} did not help. */
   final Cache<List<Object>, Boolean> unsuitableExtremeShapes = createCache();
 
+  /** The hashes of the queries for which {@link RangedGroupsReader} proved no result. */
+  final Cache<List<Object>, Boolean> failedRanges = createCache();
+
+  /** The distinct values in one chunk, by table ID and column ID. */
+  final Cache<List<Object>, Integer> chunkValueCounts = createCache();
+
   private static <T> Cache<List<Object>, T> createCache() {
     return Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();
   }

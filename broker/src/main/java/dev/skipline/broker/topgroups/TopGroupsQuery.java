@@ -1,24 +1,25 @@
 package dev.skipline.broker.topgroups;
 
-import dev.skipline.engine.plan.GroupSelection;
-import dev.skipline.core.filter.LongDomain;
-import dev.skipline.core.filter.FilterTranslator;
-import dev.skipline.core.filter.Filter;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.plan.GroupRanking;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.part.Table;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,15 @@ public record TopGroupsQuery(GroupQuery query, AggregateCall call) {
    * is an infinity, and too few groups give the negative one.
    */
   double findLastWeight(List<Batch> groups) {
+    return findWeight(groups, query.selection().limit(), Math::nextDown);
+  }
+
+  /** Like {@link #findLastWeight}, with an upper bound for the group at {@code rank}. */
+  double findWeightBound(List<Batch> groups, long rank) {
+    return findWeight(groups, rank, Math::nextUp);
+  }
+
+  private double findWeight(List<Batch> groups, long rank, DoubleUnaryOperator rounding) {
     SortKey sortKey = query.selection().order().getFirst();
     int scale = createWeight().type().scale();
     double[] weights =
@@ -121,13 +131,11 @@ public record TopGroupsQuery(GroupQuery query, AggregateCall call) {
                   case null ->
                       sortKey.nullsFirst() ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
                   case BigDecimal number ->
-                      Math.nextDown(number.movePointRight(scale).doubleValue());
-                  default -> Math.nextDown(((Long) value).doubleValue());
+                      rounding.applyAsDouble(number.movePointRight(scale).doubleValue());
+                  default -> rounding.applyAsDouble(((Long) value).doubleValue());
                 })
             .sorted()
             .toArray();
-    return weights.length < query.selection().limit()
-        ? Double.NEGATIVE_INFINITY
-        : weights[weights.length - (int) query.selection().limit()];
+    return weights.length < rank ? Double.NEGATIVE_INFINITY : weights[weights.length - (int) rank];
   }
 }

@@ -37,9 +37,13 @@ public record TopGroupsReader(
     RollupPlan rollups,
     List<PartRead> reads,
     TopGroupsQuery top,
+    KeyCardinality cardinality,
     Function<GroupQuery, List<Batch>> countReader,
     Function<Expression, List<Batch>> restrictedReader) {
   private static final long MIN_FILTERED_ROWS = 1 << 18;
+
+  /** Among fewer groups, the candidates hold most rows, so finding them saves no collecting. */
+  private static final int MIN_GROUPS_PER_RESULT = 100;
 
   /** The outcome of a scan for {@link TruncatedPartials}. */
   private sealed interface Search {
@@ -87,7 +91,9 @@ public record TopGroupsReader(
 
   /** Reads the groups of a query with a set or histogram. */
   private Optional<List<Batch>> readCollectingGroups(List<Object> overflowKey, long rowCount) {
-    if (PartRead.sumRows(reads) <= ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
+    if (PartRead.sumRows(reads) <= ScanOutput.LeadingGroups.MAX_GROUP_COUNT
+        || cardinality.estimateGroups(top.query().groups().keys())
+            <= MIN_GROUPS_PER_RESULT * top.query().selection().limit()) {
       return Optional.empty();
     }
     if (CountedGroupsReader.canRead(top)) {

@@ -10,6 +10,7 @@ import dev.skipline.core.function.FloorQuotient;
 import dev.skipline.core.function.FunctionDefinition;
 import dev.skipline.core.function.FunctionRegistry;
 import dev.skipline.core.function.Kernel;
+import dev.skipline.core.function.SearchPosition;
 import dev.skipline.core.join.KeyLookup;
 import dev.skipline.core.join.KeySet;
 import dev.skipline.core.task.Cancellation;
@@ -41,7 +42,7 @@ final class CallCompiler {
 
   /** Their kernels hold the constants after the first argument as an index. */
   private static final Set<String> INDEXING_FUNCTIONS =
-      Set.of("in", KeySet.FUNCTION, KeyLookup.FUNCTION);
+      Set.of("in", KeySet.FUNCTION, KeyLookup.FUNCTION, SearchPosition.FUNCTION);
 
   private CallCompiler() {}
 

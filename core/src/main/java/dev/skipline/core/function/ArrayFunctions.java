@@ -45,6 +45,8 @@ final class ArrayFunctions {
         KeyLookup.FUNCTION, call -> requireNonNull(KeyLookup.match(call)).createKernel());
     registry.defineGeneric("any", call -> createSearch(call, 1, ArrayFunctions::testMembership));
     registry.defineGeneric("floor_element", ArrayFunctions::createFloorSearch);
+    registry.defineGeneric(
+        SearchPosition.FUNCTION, call -> requireNonNull(SearchPosition.match(call)).createKernel());
   }
 
   /** Computes a result from the first 1-based position of each normalized element. */

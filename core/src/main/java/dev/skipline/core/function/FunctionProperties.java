@@ -37,7 +37,7 @@ public record FunctionProperties(
         "and or case coalesce = <> < <= > >= in any not is_null is_true is_false is_distinct"
             + " nullif greatest least"
             + " array subscript array_position sign floor ceil # length lower upper left right"
-            + " starts_with strpos floor_element in_set lookup"
+            + " starts_with strpos floor_element in_set lookup search_position"
             + " <<= >>= && host masklen family network broadcast netmask hostmask");
     // Two addresses may differ in their family.
     declareFunctions(

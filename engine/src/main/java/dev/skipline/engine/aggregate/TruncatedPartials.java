@@ -37,6 +37,9 @@ public final class TruncatedPartials {
 
   private static final int MIN_OMITTED_GROUPS = 1024;
 
+  /** Omitting groups risks a second scan, which costs more than merging one group in these rows. */
+  private static final int MAX_ROWS_PER_OMITTED_GROUP = 2048;
+
   /** Keeps the total of all bounds far from overflow. */
   private static final long MAX_BOUND = 1L << 42;
 
@@ -66,10 +69,16 @@ public final class TruncatedPartials {
     return new ScanOutput.Groups(groups.keys(), aggregates);
   }
 
-  /** Truncates the partials of one source, whose keys are unique, if their weights are skewed. */
-  public static List<Batch> truncatePartials(List<Batch> partials, GroupRanking ranking) {
+  /**
+   * Truncates the partials of one source, whose keys are unique, if their weights are skewed.
+   *
+   * @param rowCount the rows that the source has scanned
+   */
+  public static List<Batch> truncatePartials(
+      List<Batch> partials, GroupRanking ranking, long rowCount) {
     int groupCount = countRows(partials);
-    if (groupCount > MIN_OMITTED_GROUPS) {
+    long minOmittedCount = Math.max(MIN_OMITTED_GROUPS, rowCount / MAX_ROWS_PER_OMITTED_GROUP);
+    if (groupCount > minOmittedCount) {
       List<long[]> weights = partials.stream().map(batch -> readWeights(batch, ranking)).toList();
       long bound = findNthGreatest(weights, Math.max(MIN_RANK, ranking.limit())) / WEIGHT_RATIO - 1;
       List<Batch> kept = new ArrayList<>();
@@ -80,7 +89,7 @@ public final class TruncatedPartials {
         }
       }
       if (!kept.isEmpty()
-          && groupCount - countRows(kept) >= Math.max(MIN_OMITTED_GROUPS, groupCount / 2)) {
+          && groupCount - countRows(kept) >= Math.max(minOmittedCount, groupCount / 2)) {
         return kept;
       }
     }

@@ -94,7 +94,8 @@ public final class DenseAggregator {
     if (heldRowCount == 0) {
       if (!supportsInputs
           || newCodeCount > MAX_CODE_COUNT
-          || Math.max(offeredRowCount, lastOfferedRowCount) < Math.max(MIN_ROW_COUNT, newCodeCount / MAX_CODES_PER_ROW)) {
+          || Math.max(offeredRowCount, lastOfferedRowCount)
+              < Math.max(MIN_ROW_COUNT, newCodeCount / MAX_CODES_PER_ROW)) {
         return false;
       }
       resetSlots(newCodeCount, rowCount);

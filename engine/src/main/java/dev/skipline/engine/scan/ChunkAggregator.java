@@ -188,13 +188,14 @@ final class ChunkAggregator {
       AggregationPass shared, List<Member> members, int @Nullable [] groupIds) {
     for (Member member : members) {
       member.strategies.flushCodeStates();
-      int matchCount = addDomain(
-          shared.rows(),
-          shared.group(),
-          member,
-          groupIds == null
-              ? requireNonNull(member.input.findPlainColumn()).getNonNullDomain()
-              : ExtremeBounds.findImprovingValues(aggregator, member.input, groupIds));
+      int matchCount =
+          addDomain(
+              shared.rows(),
+              shared.group(),
+              member,
+              groupIds == null
+                  ? requireNonNull(member.input.findPlainColumn()).getNonNullDomain()
+                  : ExtremeBounds.findImprovingValues(aggregator, member.input, groupIds));
       member.bounds.recordMatches(matchCount, shared);
     }
   }

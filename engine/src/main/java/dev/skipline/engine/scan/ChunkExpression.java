@@ -59,6 +59,7 @@ final class ChunkExpression {
   private @Nullable TimeCoder timeCoder;
   private @Nullable WidenedCodes widenedCodes;
   private final @Nullable LookupCodes lookupCodes;
+  private final @Nullable PositionCodes positionCodes;
   private @Nullable WindowCodes windowCodes;
   private final @Nullable NumericTextReader numericText;
   private @Nullable BinCodes binCodes;
@@ -100,6 +101,7 @@ final class ChunkExpression {
         hasLookup && LookupCodes.isCodedColumn(expression)
             ? new LookupCodes((Expression.Call) expression, reader)
             : null;
+    positionCodes = reader.isPruningEnabled() ? PositionCodes.create(expression, reader) : null;
     rowsUntilAnalysis = reader.isPruningEnabled() && !hasLookup ? MIN_ANALYZED_ROWS : 0;
     plainColumn =
         expression instanceof Expression.ColumnReference column ? reader.getColumn(column) : null;
@@ -172,6 +174,8 @@ final class ChunkExpression {
     mappedOperands = List.of();
     if (columns.isEmpty()) {
       codedValues = new CodedValues.Uniform(readVector(RowBlock.ofRows(0)));
+    } else if (positionCodes != null) {
+      codedValues = positionCodes.prepareChunk();
     } else if (lookupCodes != null) {
       lookupCodes.prepareChunk(rowCount);
       codedValues =
@@ -256,6 +260,7 @@ final class ChunkExpression {
         || mapped.source() instanceof BranchCodes
         || mapped.source() instanceof SearchCodes
         || mapped.source() instanceof BinCodes
+        || mapped.source() instanceof PositionCodes
         || expression instanceof Expression.ColumnReference) {
       return coded;
     }

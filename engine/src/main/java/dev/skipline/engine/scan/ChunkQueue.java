@@ -8,6 +8,7 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,12 +38,13 @@ final class ChunkQueue {
     // Chunks ascend by time and cluster key, so a descending top-N finds its bound at the end.
     boolean reversesChunks = output.isDescending();
     for (List<SegmentScan> scans : resultGroups) {
-      groups.add(new ResultGroup(scans, createBuilder(output, options), reversesChunks));
+      groups.add(new ResultGroup(scans, createBuilder(output, scans, options), reversesChunks));
       remainingChunks += groups.getLast().getRemainingChunks();
     }
   }
 
-  private ResultBuilder createBuilder(ScanOutput output, ScanOptions options) {
+  private ResultBuilder createBuilder(
+      ScanOutput output, List<SegmentScan> scans, ScanOptions options) {
     MemoryBudget memory = options.memory();
     return switch (output) {
       case ScanOutput.Rows rows ->
@@ -53,10 +55,13 @@ final class ChunkQueue {
           new GroupResultBuilder(output, true, options);
       case ScanOutput.LeadingGroups leading ->
           new LeadingGroupsBuilder(
-              leading.ranking(), new GroupResultBuilder(leading.groups(), false, options));
+              leading.ranking(),
+              new GroupResultBuilder(leading.groups(), false, options),
+              (long) ResultGroup.countChunks(scans) * ColumnChunk.MAX_ROWS);
       case ScanOutput.GroupBounds bounds -> new BucketBoundsBuilder(bounds, memory);
       case ScanOutput.CandidateGroups candidates ->
-          new CandidateGroupsBuilder(candidates, createBuilder(candidates.groups(), options));
+          new CandidateGroupsBuilder(
+              candidates, createBuilder(candidates.groups(), scans, options));
     };
   }
 

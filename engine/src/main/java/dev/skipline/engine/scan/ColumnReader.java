@@ -13,6 +13,7 @@ import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.CodeMapper;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.encoding.DomainTranslations;
 import dev.skipline.storage.segment.Segment;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
@@ -27,6 +28,8 @@ final class ColumnReader implements ColumnChunk.RangeEstimator {
   private final Expression.ColumnReference column;
   private final ScanWorkerMemory.Charge charge;
   private @Nullable ColumnChunk chunk;
+  private @Nullable Segment translatedSegment;
+  private @Nullable DomainTranslations translations;
   private long readPages;
   private @Nullable RowBlock transientBlock;
   private @Nullable Vector transientValues;
@@ -43,9 +46,20 @@ final class ColumnReader implements ColumnChunk.RangeEstimator {
   ColumnChunk accessPages(long pages) {
     if (chunk == null) {
       chunk = owner.openColumn(this, column);
+      if (column.type().getRepresentation() == Representation.TEXT) {
+        chunk.shareTranslations(findTranslations());
+      }
     }
     readPages |= pages;
     return chunk;
+  }
+
+  private DomainTranslations findTranslations() {
+    if (translations == null || !getSegment().equals(translatedSegment)) {
+      translations = new DomainTranslations();
+      translatedSegment = getSegment();
+    }
+    return translations;
   }
 
   @Override

@@ -135,7 +135,6 @@ final class GroupAssigner {
     return null;
   }
 
-
   /**
    * Returns the group of all of the chunk's rows, or a negative number if their keys may differ.
    */

@@ -91,7 +91,8 @@ final class KeyDictionary {
         return;
       }
       LongVector added =
-          (LongVector) aggregator.internKeyValues(key, source.decodeCodes(missingCodes, missingCount));
+          (LongVector)
+              aggregator.internKeyValues(key, source.decodeCodes(missingCodes, missingCount));
       flagsNulls |= added.nulls() != null;
       for (int i = 0; i < missingCount; i++) {
         words[missingCodes[i]] = added.values()[i];

@@ -6,7 +6,8 @@ import dev.skipline.engine.plan.GroupRanking;
 import java.util.List;
 
 /** Computes {@link ScanOutput.LeadingGroups} from all {@code groups}, whose keys must be unique. */
-record LeadingGroupsBuilder(GroupRanking ranking, ResultBuilder groups) implements ResultBuilder {
+record LeadingGroupsBuilder(GroupRanking ranking, ResultBuilder groups, long rowCount)
+    implements ResultBuilder {
   @Override
   public Collector createCollector(ChunkReader reader) {
     return groups.createCollector(reader);
@@ -14,7 +15,8 @@ record LeadingGroupsBuilder(GroupRanking ranking, ResultBuilder groups) implemen
 
   @Override
   public List<Batch> buildResult(ChunkReader reader, SegmentSource segments) {
-    return TruncatedPartials.truncatePartials(groups.buildResult(reader, segments), ranking);
+    return TruncatedPartials.truncatePartials(
+        groups.buildResult(reader, segments), ranking, rowCount);
   }
 
   @Override

@@ -43,7 +43,8 @@ class TruncatedPartialsTest {
                   List.of(
                       LongVector.of(LongStream.range(0, KEY_COUNT).toArray()),
                       LongVector.of(counts)));
-          TruncatedPartials.truncatePartials(List.of(partial), ranking).forEach(merger::addPartial);
+          TruncatedPartials.truncatePartials(List.of(partial), ranking, 0)
+              .forEach(merger::addPartial);
         }
         var candidates =
             TruncatedPartials.findCandidates(merger.buildPartialBatches(), ranking).orElse(null);

@@ -2,6 +2,7 @@ package dev.skipline.storage.encoding;
 
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.regex.RequiredBytes;
+import dev.skipline.core.vector.TextRanking;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
 import org.jspecify.annotations.Nullable;
@@ -155,6 +156,14 @@ public interface ColumnChunk {
    */
   default long retainPossibleSuperstrings(RequiredBytes required, long pages, long[] bitmap) {
     return pages;
+  }
+
+  /** Lets a text chunk reuse the searches of the earlier chunks of its column and segment. */
+  default void shareTranslations(DomainTranslations translations) {}
+
+  /** Returns the rank of each code, or null unless the chunk has a text dictionary. */
+  default int @Nullable [] rankCodes(TextRanking ranking, int nullRank) {
+    return null;
   }
 
   /** Returns the rows as packed words, or null if they have none or a small dictionary. */

@@ -3,6 +3,7 @@ package dev.skipline.storage.encoding;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.TextDomain;
 import dev.skipline.core.vector.ScratchArrays;
+import dev.skipline.core.vector.TextRanking;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.DomainSearch;
@@ -31,6 +32,7 @@ final class DictionaryTextChunk extends CodedChunk {
   private @Nullable TextVector decodedEntries;
 
   private @Nullable PackedText packedText;
+  private @Nullable DomainTranslations translations;
   private long accessCount;
 
   /** Negative until it is needed. */
@@ -104,54 +106,40 @@ final class DictionaryTextChunk extends CodedChunk {
     return byteCount;
   }
 
-  /** Searches the domain and the dictionary in turn, so the smaller of them bounds the cost. */
+  @Override
+  public void shareTranslations(DomainTranslations shared) {
+    translations = shared;
+  }
+
   @Override
   CodeDomain translateValues(Domain domain) {
-    TextDomain textDomain = (TextDomain) domain;
-    byte[][] bounds = textDomain.bounds();
-    CodeSet matching = new CodeSet();
-    int endCode = (int) codes.maxCode() + 1;
-    int code = (int) codes.minCode();
-    while (code < endCode) {
-      byte[] entry = getEntry(code);
-      int position = textDomain.countBoundsUpTo(entry, 0, entry.length);
-      int nextCode =
-          position == bounds.length
-              ? endCode
-              : findCeilingCode(bounds[position], code + 1, endCode);
-      if (DomainSearch.isInside(position)) {
-        matching.addRange(code, nextCode - 1L);
-      }
-      code = nextCode;
+    if (translations == null) {
+      translations = new DomainTranslations();
     }
+    CodeSet matching = new CodeSet();
+    translations
+        .findSearch(dictionaryId, domain, () -> rankEntries(((TextDomain) domain)::countBoundsUpTo))
+        .forEachRun((from, to, position) -> {
+          if (DomainSearch.isInside(position)) {
+            matching.addRange(Math.max(from, codes.minCode()), Math.min(to - 1, codes.maxCode()));
+          }
+        });
     return new CodeDomain(matching, null);
   }
 
-  /**
-   * Returns the first code in {@code from..to} whose entry is not less than {@code bound}, or
-   * {@code to}.
-   */
-  private int findCeilingCode(byte[] bound, int from, int to) {
-    int low = from;
-    int high = to;
-    // The range of an equality ends at the very next entry.
-    int probe = low;
-    while (low < high) {
-      if (Arrays.compareUnsigned(getEntry(probe), bound) < 0) {
-        low = probe + 1;
-      } else {
-        high = probe;
-      }
-      probe = (low + high) >>> 1;
+  @Override
+  public int[] rankCodes(TextRanking ranking, int nullRank) {
+    int[] ranks = new int[entryCount + 1];
+    if (entryCount > 0) {
+      rankEntries(ranking).forEachRun((from, to, rank) -> Arrays.fill(ranks, from, to, rank));
     }
-    return low;
+    ranks[entryCount] = nullRank;
+    return ranks;
   }
 
-  private byte[] getEntry(int code) {
-    TextVector decoded = recordAccesses(1);
-    return decoded == null
-        ? entries.get(code)
-        : Arrays.copyOfRange(decoded.bytes(), decoded.starts()[code], decoded.ends()[code]);
+  private DictionarySearch rankEntries(TextRanking ranking) {
+    return ScratchArrays.callAllocating(
+        () -> DictionarySearch.rankEntries(entries, entryCount, ranking));
   }
 
   private TextVector decodeEntries() {

@@ -4,6 +4,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.regex.RequiredBytes;
+import dev.skipline.core.vector.TextRanking;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
 import java.util.Optional;
@@ -147,6 +148,16 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
   @Override
   public long retainPossibleSuperstrings(RequiredBytes required, long pages, long[] bitmap) {
     return runDecoder(() -> chunk.retainPossibleSuperstrings(required, pages, bitmap));
+  }
+
+  @Override
+  public void shareTranslations(DomainTranslations translations) {
+    chunk.shareTranslations(translations);
+  }
+
+  @Override
+  public int @Nullable [] rankCodes(TextRanking ranking, int nullRank) {
+    return runDecoder(() -> Optional.ofNullable(chunk.rankCodes(ranking, nullRank))).orElse(null);
   }
 
   @Override

@@ -78,7 +78,9 @@ final class PatternText implements TextSequence {
     long[][] values = new long[words.length][];
     for (int word = 0; word < words.length; word++) {
       values[word] =
-          word == 0 ? ReadBuffers.get().getCodes(count) : ScratchArrays.takeUninitializedLongs(count);
+          word == 0
+              ? ReadBuffers.get().getCodes(count)
+              : ScratchArrays.takeUninitializedLongs(count);
       wordReader.accept(words[word], values[word]);
     }
     int[] starts = takeUninitializedInts(count);
@@ -107,7 +109,6 @@ final class PatternText implements TextSequence {
       LittleEndian.putLong(output, offset, table[(int) (values[i] >>> shift) & (table.length - 1)]);
     }
   }
-
 
   private void findRanges(byte[] bytes, int stride, int from, int to, int[] starts, int[] ends) {
     int minLength = pattern.getMinLength();

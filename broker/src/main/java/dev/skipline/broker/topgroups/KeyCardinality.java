@@ -1,0 +1,70 @@
+package dev.skipline.broker.topgroups;
+
+import dev.skipline.broker.read.PartScanner;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.function.SearchPosition;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.planner.access.PartRead;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+
+/**
+ * Estimates how many groups the keys of a large scan form in each of its segments. Synopses list
+ * few strings, so the values of other text columns are counted in a chunk, once an hour.
+ *
+ * @param synopsisCounts estimates the distinct values of the column with an ID
+ */
+public record KeyCardinality(
+    PartScanner scanner,
+    TopGroupsHistory history,
+    List<PartRead> reads,
+    IntToDoubleFunction synopsisCounts) {
+  /** A synopsis lists at most this many values. */
+  static final int MAX_LISTED_VALUES = 32;
+
+  /** A smaller scan does not repay a sample. */
+  static final long MIN_SAMPLED_ROWS = Long.getLong("skipline.minSampledRows", 1 << 25);
+
+  public double estimateGroups(List<Expression> keys) {
+    double groupCount = 1;
+    for (Expression key : keys) {
+      groupCount *=
+          SearchPosition.match(key) instanceof SearchPosition search ? search.countPositions() : 1;
+    }
+    for (ColumnReference column :
+        Expressions.collectColumns(
+            keys.stream().filter(key -> SearchPosition.match(key) == null).toList(), List.of())) {
+      int chunkValueCount = countChunkValues(column);
+      groupCount *=
+          chunkValueCount > 0
+              ? Math.max(MAX_LISTED_VALUES, chunkValueCount)
+              : synopsisCounts.applyAsDouble(column.column());
+    }
+    return groupCount;
+  }
+
+  /**
+   * Returns the values in one chunk of a text column that synopses do not list, and otherwise 0.
+   */
+  int countChunkValues(ColumnReference column) {
+    if (column.type().kind() != TypeKind.TEXT
+        || PartRead.sumRows(reads) < MIN_SAMPLED_ROWS
+        || reads.stream().anyMatch(read -> read.isLookup() || read.part().buckets() != null)
+        || synopsisCounts.applyAsDouble(column.column()) <= MAX_LISTED_VALUES) {
+      return 0;
+    }
+    List<Object> key = List.of(scanner.table().schema().id(), column.column());
+    Integer valueCount = history.chunkValueCounts.getIfPresent(key);
+    if (valueCount == null) {
+      List<PartRead> unfiltered =
+          reads.stream().map(read -> new PartRead(read.part(), Filter.ALL)).toList();
+      valueCount =
+          ChunkSampler.selectPart(scanner, unfiltered).countGroups(List.of(column), 1).rowCount();
+      history.chunkValueCounts.put(key, valueCount);
+    }
+    return valueCount;
+  }
+}
