@@ -44,7 +44,12 @@ public record SeriesShape(
   }
 
   public double countBuckets() {
-    return 1 + times.measureLength() / bucket.findBucketTimes(times.bounds()[0]).measureLength();
+    return 1 + times.measureLength() / measureBucket();
+  }
+
+  /** Returns the length of the first bucket, in the unit of the time column. */
+  public double measureBucket() {
+    return bucket.findBucketTimes(times.bounds()[0]).measureLength();
   }
 
   public double estimateGroupCount() {

@@ -6,22 +6,26 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.function.SearchPosition;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.database.ColumnStatistics;
 import java.util.List;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates how many groups the keys of a large scan form in each of its segments. Synopses list
  * few strings, so the values of other text columns are counted in a chunk, once an hour.
  *
- * @param synopsisCounts estimates the distinct values of the column with an ID
+ * @param describeColumn returns what synopses tell of the column with an ID
  */
 public record KeyCardinality(
     PartScanner scanner,
     TopGroupsHistory history,
     List<PartRead> reads,
-    IntToDoubleFunction synopsisCounts) {
+    IntFunction<ColumnStatistics> describeColumn) {
   /** A synopsis lists at most this many values. */
   static final int MAX_LISTED_VALUES = 32;
 
@@ -41,7 +45,7 @@ public record KeyCardinality(
       groupCount *=
           chunkValueCount > 0
               ? Math.max(MAX_LISTED_VALUES, chunkValueCount)
-              : synopsisCounts.applyAsDouble(column.column());
+              : describeColumn.apply(column.column()).distinctCount();
     }
     return groupCount;
   }
@@ -51,9 +55,8 @@ public record KeyCardinality(
    */
   int countChunkValues(ColumnReference column) {
     if (column.type().kind() != TypeKind.TEXT
-        || PartRead.sumRows(reads) < MIN_SAMPLED_ROWS
-        || reads.stream().anyMatch(read -> read.isLookup() || read.part().buckets() != null)
-        || synopsisCounts.applyAsDouble(column.column()) <= MAX_LISTED_VALUES) {
+        || !hasLargeBaseReads(MIN_SAMPLED_ROWS)
+        || describeColumn.apply(column.column()).distinctCount() <= MAX_LISTED_VALUES) {
       return 0;
     }
     List<Object> key = List.of(scanner.table().schema().id(), column.column());
@@ -66,5 +69,22 @@ public record KeyCardinality(
       history.chunkValueCounts.put(key, valueCount);
     }
     return valueCount;
+  }
+
+  boolean hasLargeBaseReads(long minRowCount) {
+    return PartRead.sumRows(reads) >= minRowCount
+        && reads.stream()
+            .allMatch(read -> read.part().projectionId() == Projection.BASE_ID && !read.isLookup());
+  }
+
+  /** Returns the column by which the base layout is sorted first, if it is one of {@code keys}. */
+  @Nullable ColumnReference findClusterKey(List<Expression> keys) {
+    TableSchema schema = scanner.table().schema();
+    return schema.clusterColumnIds().stream()
+        .limit(1)
+        .map(id -> schema.getColumn(id).toReference())
+        .filter(keys::contains)
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * @param series null unless a key is a time bucket
  * @param reader returns the final batches of another aggregation of the query's rows
  */
-public record RangedGroupsReader(
+record RangedGroupsReader(
     PartScanner scanner,
     ResultCache cache,
     TopGroupsHistory history,
@@ -58,7 +58,7 @@ public record RangedGroupsReader(
     @Nullable SeriesShape series,
     Function<GroupQuery, List<Batch>> reader) {
   /** Fewer groups in a segment are cheap to build. */
-  private static final int MIN_GROUP_COUNT = 8192;
+  private static final int MIN_GROUP_COUNT = 4096;
 
   private static final int MAX_BUCKETS_PER_SEGMENT = 24;
   private static final int MIN_SAMPLE_CHUNKS = 4;
@@ -79,9 +79,10 @@ public record RangedGroupsReader(
   private static final int MIN_REDUCTION = 2;
 
   /** Returns final batches that include the query's groups, unless a gap may hold one of them. */
-  public Optional<List<Batch>> readGroups() {
+  Optional<List<Batch>> readGroups() {
     if (4 * top.query().selection().limit() > 3 * TopGroupsQuery.MAX_LIMIT
         || !scanner.storage().hasFeatureLevel(SearchPosition.FEATURE_LEVEL)
+        || cardinality.findClusterKey(top.query().groups().keys()) != null
         || !hasManyGroups()
         || scanner.pruner().estimateRows(reads) < KeyCardinality.MIN_SAMPLED_ROWS
         || !hasAdditiveWeight()) {
@@ -89,7 +90,7 @@ public record RangedGroupsReader(
     }
     ResultCache.Key key = createCacheKey();
     List<Object> failureKey = List.of(key.hashCode(), top.query().selection().hashCode());
-    if (history.failedRanges.getIfPresent(failureKey) != null) {
+    if (history.failedShapes.getIfPresent(failureKey) != null) {
       return Optional.empty();
     }
     List<Expression> keys = new ArrayList<>(top.query().groups().keys());
@@ -105,7 +106,7 @@ public record RangedGroupsReader(
     }
     Optional<List<Batch>> groups = readRangedGroups(keys);
     if (groups.isEmpty()) {
-      history.failedRanges.put(failureKey, true);
+      history.failedShapes.put(failureKey, true);
     } else {
       scanner.context().getStatistics().addCount(QueryStatistics.Counter.BOUNDED_TOP_GROUPS, 1);
     }

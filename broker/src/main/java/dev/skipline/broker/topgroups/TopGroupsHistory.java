@@ -22,8 +22,8 @@ public final class TopGroupsHistory {
   /** The shapes for which {@link ExtremeRowGroupsReader} did not help. */
   final Cache<List<Object>, Boolean> unsuitableExtremeShapes = createCache();
 
-  /** The hashes of the queries for which {@link RangedGroupsReader} proved no result. */
-  final Cache<List<Object>, Boolean> failedRanges = createCache();
+  /** The hashes of the queries for which ranges or run bounds proved no result. */
+  final Cache<List<Object>, Boolean> failedShapes = createCache();
 
   /** The distinct values in one chunk, by table ID and column ID. */
   final Cache<List<Object>, Integer> chunkValueCounts = createCache();

@@ -3,9 +3,9 @@ package dev.skipline.core.function;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.filter.TextDomain;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.TextRanking;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.VectorList;
 import java.util.Arrays;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param values strings that ascend strictly and are not NULL
  */
-public record SearchPosition(Expression text, VectorList values) implements TextRanking {
+public record SearchPosition(Expression text, VectorList values) {
   public static final String FUNCTION = "search_position";
 
   /** The protocol version from which every node has the function. */
@@ -44,40 +44,30 @@ public record SearchPosition(Expression text, VectorList values) implements Text
     return 2 * values.size() + 1;
   }
 
-  @Override
-  public int findRank(byte[] bytes, int start, int end) {
-    TextVector sorted = (TextVector) values.getVector();
-    int low = 0;
-    int high = sorted.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      int comparison =
-          Arrays.compareUnsigned(
-              sorted.bytes(), sorted.starts()[middle], sorted.ends()[middle], bytes, start, end);
-      if (comparison == 0) {
-        return 2 * middle + 1;
-      }
-      if (comparison < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+  /** Returns strings of which a position is the number that are at most the text. */
+  public byte[][] listBounds() {
+    TextVector strings = (TextVector) values.getVector();
+    byte[][] bounds = new byte[2 * strings.size()][];
+    for (int row = 0; row < strings.size(); row++) {
+      bounds[2 * row] =
+          Arrays.copyOfRange(strings.bytes(), strings.starts()[row], strings.ends()[row]);
+      bounds[2 * row + 1] = TextDomain.getSuccessor(bounds[2 * row]);
     }
-    return 2 * low;
-  }
-
-  /** Returns the position of each of the first {@code rowCount} {@code strings}. */
-  public LongVector findPositions(TextVector strings, int rowCount) {
-    long[] positions = new long[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      if (!strings.isNull(row)) {
-        positions[row] = findRank(strings.bytes(), strings.starts()[row], strings.ends()[row]);
-      }
-    }
-    return new LongVector(rowCount, positions, strings.nulls());
+    return bounds;
   }
 
   Kernel createKernel() {
-    return (arguments, rowCount) -> findPositions((TextVector) arguments[0], rowCount);
+    TextDomain domain = new TextDomain(listBounds(), false);
+    return (arguments, rowCount) -> {
+      TextVector strings = (TextVector) arguments[0];
+      long[] positions = new long[rowCount];
+      for (int row = 0; row < rowCount; row++) {
+        if (!strings.isNull(row)) {
+          positions[row] =
+              domain.countBoundsUpTo(strings.bytes(), strings.starts()[row], strings.ends()[row]);
+        }
+      }
+      return new LongVector(rowCount, positions, strings.nulls());
+    };
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PositionCodes implements CodedValues {
   private final SearchPosition search;
+  private final byte[][] bounds;
   private final Stored source;
   private final Mapped values;
   private final ScanWorkerMemory.Charge charge;
@@ -25,6 +26,7 @@ final class PositionCodes implements CodedValues {
 
   private PositionCodes(SearchPosition search, ColumnReader column, ChunkReader reader) {
     this.search = search;
+    bounds = search.listBounds();
     source = new Stored(column);
     charge = reader.getMemory().createCharge();
     long[] positions = new long[getCodeCount()];
@@ -46,7 +48,7 @@ final class PositionCodes implements CodedValues {
   @Nullable Mapped prepareChunk() {
     Object dictionaryKey = source.getDictionaryKey();
     if (!dictionaryKey.equals(sourceDictionaryKey)) {
-      codesBySourceCode = source.column().accessPages(0).rankCodes(search, search.countPositions());
+      codesBySourceCode = source.column().accessPages(0).rankCodes(bounds, search.countPositions());
       sourceDictionaryKey = dictionaryKey;
     }
     if (codesBySourceCode == null) {

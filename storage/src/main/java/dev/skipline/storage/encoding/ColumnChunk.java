@@ -2,7 +2,6 @@ package dev.skipline.storage.encoding;
 
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.regex.RequiredBytes;
-import dev.skipline.core.vector.TextRanking;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
 import org.jspecify.annotations.Nullable;
@@ -161,8 +160,13 @@ public interface ColumnChunk {
   /** Lets a text chunk reuse the searches of the earlier chunks of its column and segment. */
   default void shareTranslations(DomainTranslations translations) {}
 
-  /** Returns the rank of each code, or null unless the chunk has a text dictionary. */
-  default int @Nullable [] rankCodes(TextRanking ranking, int nullRank) {
+  CodeRuns readRuns();
+
+  /**
+   * Returns for each code how many of the ascending {@code bounds} are at most its string; null
+   * unless the chunk has a text dictionary.
+   */
+  default int @Nullable [] rankCodes(byte[][] bounds, int nullRank) {
     return null;
   }
 

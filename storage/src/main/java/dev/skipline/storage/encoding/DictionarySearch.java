@@ -1,16 +1,15 @@
 package dev.skipline.storage.encoding;
 
-import dev.skipline.core.vector.TextRanking;
 import dev.skipline.core.vector.TextVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /**
- * The ranks of a sorted dictionary's entries, as runs of codes. A search decodes only the entries
- * near a change of rank, and all those of one round of bisection together.
- *
- * @param firstCodes ascending from 0
+ * The <i>ranks</i> of a sorted dictionary's entries: how many of some ascending bounds are at most
+ * each. A search decodes only entries near a change of rank, those of each round of bisection
+ * together.
  */
-record DictionarySearch(IntArrayList firstCodes, IntArrayList ranks, int entryCount) {
+final class DictionarySearch {
   /** A dictionary of up to this size is decoded whole. */
   private static final int MAX_DECODED_ENTRIES = 32;
 
@@ -19,87 +18,91 @@ record DictionarySearch(IntArrayList firstCodes, IntArrayList ranks, int entryCo
     void acceptRun(int from, int to, int rank);
   }
 
-  /** {@code entryCount} is positive. */
-  static DictionarySearch rankEntries(TextSequence entries, int entryCount, TextRanking ranking) {
-    int[] codes =
-        entryCount <= MAX_DECODED_ENTRIES ? new int[entryCount] : new int[] {0, entryCount - 1};
-    for (int code = 0; code < codes.length - 1; code++) {
-      codes[code] = code;
-    }
-    codes[codes.length - 1] = entryCount - 1;
-    DictionarySearch known =
-        new DictionarySearch(
-            IntArrayList.wrap(codes),
-            rankCodes(entries, IntArrayList.wrap(codes), ranking),
-            entryCount);
-    for (IntArrayList middles = known.listMiddles();
-        !middles.isEmpty();
-        middles = known.listMiddles()) {
-      known = known.insertCodes(middles, rankCodes(entries, middles, ranking));
-    }
-    return known;
-  }
+  /** The least and the greatest known code of each rank, between those just outside the range. */
+  private IntArrayList codes;
 
-  private static IntArrayList rankCodes(
-      TextSequence entries, IntArrayList codes, TextRanking ranking) {
-    IntArrayList ranks = new IntArrayList(codes.size());
-    while (ranks.size() < codes.size()) {
-      int from = ranks.size();
-      int count =
-          ColumnChunk.countReadableRows(
-              codes.elements(), from, codes.size(), entries::estimateBytes);
-      TextVector text =
-          entries.gatherStrings(codes.subList(from, from + count).toIntArray(), count);
-      for (int row = 0; row < count; row++) {
-        ranks.add(ranking.findRank(text.bytes(), text.starts()[row], text.ends()[row]));
-      }
+  private IntArrayList ranks;
+
+  DictionarySearch(TextSequence entries, int entryCount, byte[][] bounds) {
+    codes = IntArrayList.of(-1, entryCount);
+    ranks = IntArrayList.of(0, bounds.length);
+    int[] probes = entryCount <= MAX_DECODED_ENTRIES ? new int[entryCount] : listMiddles();
+    if (entryCount <= MAX_DECODED_ENTRIES) {
+      Arrays.setAll(probes, code -> code);
     }
-    return ranks;
+    for (; probes.length > 0; probes = listMiddles()) {
+      insertProbes(probes, entries, bounds);
+    }
   }
 
   /** Returns a code inside each interval in which the rank changes at an unknown code. */
-  private IntArrayList listMiddles() {
-    IntArrayList middles = new IntArrayList();
-    for (int i = 1; i < firstCodes.size(); i++) {
-      int low = firstCodes.getInt(i - 1);
-      int high = firstCodes.getInt(i);
-      if (ranks.getInt(i - 1) != ranks.getInt(i) && high - low > 1) {
-        middles.add((low + high) >>> 1);
-      }
+  private int[] listMiddles() {
+    int[] middles = new int[codes.size()];
+    int count = 0;
+    for (int i = 1; i < middles.length; i++) {
+      int low = codes.getInt(i - 1);
+      int high = codes.getInt(i);
+      middles[count] = (low + high) >> 1;
+      count += high - low > 1 && ranks.getInt(i - 1) != ranks.getInt(i) ? 1 : 0;
     }
-    return middles;
+    return Arrays.copyOf(middles, count);
   }
 
-  private DictionarySearch insertCodes(IntArrayList middles, IntArrayList middleRanks) {
-    int capacity = firstCodes.size() + middles.size();
-    DictionarySearch merged =
-        new DictionarySearch(new IntArrayList(capacity), new IntArrayList(capacity), entryCount);
-    for (int i = 0, middle = 0; i < firstCodes.size(); i++) {
-      if (middle < middles.size() && middles.getInt(middle) < firstCodes.getInt(i)) {
-        merged.appendCode(middles.getInt(middle), middleRanks.getInt(middle));
-        middle++;
+  private void insertProbes(int[] probes, TextSequence entries, byte[][] bounds) {
+    IntArrayList knownCodes = codes;
+    IntArrayList knownRanks = ranks;
+    codes = new IntArrayList(knownCodes.size() + probes.length);
+    ranks = new IntArrayList(knownCodes.size() + probes.length);
+    int known = 0;
+    for (int from = 0, count; from < probes.length; from += count) {
+      count = ColumnChunk.countReadableRows(probes, from, probes.length, entries::estimateBytes);
+      TextVector text =
+          entries.gatherStrings(Arrays.copyOfRange(probes, from, from + count), count);
+      for (int row = 0; row < count; row++) {
+        for (; knownCodes.getInt(known) < probes[from + row]; known++) {
+          appendCode(knownCodes.getInt(known), knownRanks.getInt(known));
+        }
+        appendCode(
+            probes[from + row],
+            findRank(bounds, ranks.topInt(), knownRanks.getInt(known), text, row));
       }
-      merged.appendCode(firstCodes.getInt(i), ranks.getInt(i));
     }
-    return merged;
+    for (; known < knownCodes.size(); known++) {
+      appendCode(knownCodes.getInt(known), knownRanks.getInt(known));
+    }
   }
 
-  /** Keeps only the least and the greatest known code of each rank. */
+  private static int findRank(byte[][] bounds, int minRank, int maxRank, TextVector text, int row) {
+    int low = minRank;
+    int high = maxRank;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      byte[] bound = bounds[middle];
+      if (Arrays.compareUnsigned(
+              bound, 0, bound.length, text.bytes(), text.starts()[row], text.ends()[row])
+          <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   private void appendCode(int code, int rank) {
     int size = ranks.size();
     if (size >= 2 && ranks.getInt(size - 2) == rank) {
-      firstCodes.set(size - 1, code);
+      codes.set(size - 1, code);
     } else {
-      firstCodes.add(code);
+      codes.add(code);
       ranks.add(rank);
     }
   }
 
-  /** Visits all codes in ascending order. Adjacent runs may have the same rank. */
+  /** Visits all codes in ascending order. Adjacent runs may have the same rank, or be empty. */
   void forEachRun(RunConsumer consumer) {
-    for (int i = 0; i < firstCodes.size(); i++) {
-      int to = i + 1 < firstCodes.size() ? firstCodes.getInt(i + 1) : entryCount;
-      consumer.acceptRun(firstCodes.getInt(i), to, ranks.getInt(i));
+    for (int i = 1; i < codes.size(); i++) {
+      consumer.acceptRun(Math.max(0, codes.getInt(i - 1)), codes.getInt(i), ranks.getInt(i - 1));
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.skipline.storage.encoding;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.TextDomain;
 import dev.skipline.core.vector.ScratchArrays;
-import dev.skipline.core.vector.TextRanking;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.DomainSearch;
@@ -118,7 +117,7 @@ final class DictionaryTextChunk extends CodedChunk {
     }
     CodeSet matching = new CodeSet();
     translations
-        .findSearch(dictionaryId, domain, () -> rankEntries(((TextDomain) domain)::countBoundsUpTo))
+        .findSearch(dictionaryId, domain, () -> rankEntries(((TextDomain) domain).bounds()))
         .forEachRun((from, to, position) -> {
           if (DomainSearch.isInside(position)) {
             matching.addRange(Math.max(from, codes.minCode()), Math.min(to - 1, codes.maxCode()));
@@ -128,18 +127,15 @@ final class DictionaryTextChunk extends CodedChunk {
   }
 
   @Override
-  public int[] rankCodes(TextRanking ranking, int nullRank) {
+  public int[] rankCodes(byte[][] bounds, int nullRank) {
     int[] ranks = new int[entryCount + 1];
-    if (entryCount > 0) {
-      rankEntries(ranking).forEachRun((from, to, rank) -> Arrays.fill(ranks, from, to, rank));
-    }
+    rankEntries(bounds).forEachRun((from, to, rank) -> Arrays.fill(ranks, from, to, rank));
     ranks[entryCount] = nullRank;
     return ranks;
   }
 
-  private DictionarySearch rankEntries(TextRanking ranking) {
-    return ScratchArrays.callAllocating(
-        () -> DictionarySearch.rankEntries(entries, entryCount, ranking));
+  private DictionarySearch rankEntries(byte[][] bounds) {
+    return ScratchArrays.callAllocating(() -> new DictionarySearch(entries, entryCount, bounds));
   }
 
   private TextVector decodeEntries() {

@@ -4,7 +4,6 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.regex.RequiredBytes;
-import dev.skipline.core.vector.TextRanking;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
 import java.util.Optional;
@@ -151,13 +150,18 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
   }
 
   @Override
+  public CodeRuns readRuns() {
+    return runDecoder(chunk::readRuns);
+  }
+
+  @Override
   public void shareTranslations(DomainTranslations translations) {
     chunk.shareTranslations(translations);
   }
 
   @Override
-  public int @Nullable [] rankCodes(TextRanking ranking, int nullRank) {
-    return runDecoder(() -> Optional.ofNullable(chunk.rankCodes(ranking, nullRank))).orElse(null);
+  public int @Nullable [] rankCodes(byte[][] bounds, int nullRank) {
+    return runDecoder(() -> Optional.ofNullable(chunk.rankCodes(bounds, nullRank))).orElse(null);
   }
 
   @Override

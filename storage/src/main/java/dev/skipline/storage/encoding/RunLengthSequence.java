@@ -81,6 +81,21 @@ final class RunLengthSequence extends LongSequence {
     BitmapKernels.compressValues(range, values, 0, output, offset);
   }
 
+  CodeRuns readRuns(int length) {
+    int[] starts = new int[changes.getMemberCount() + 1];
+    ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
+    for (int start = 0, run = 1; start < length; start += SelectedRange.MAX_ROWS) {
+      int changeCount = readRunEnds(start, length, runs) - 1;
+      for (int change = 0; change < changeCount; change++) {
+        starts[run + change] = start + runs.positions[change];
+      }
+      run += changeCount;
+    }
+    int[] codes = new int[starts.length];
+    runValues.readInts(0, codes.length, codes, 0);
+    return new CodeRuns(starts, codes);
+  }
+
   /** Reads the ends of the runs of one batch, of which the first may be empty, and counts them. */
   private int readRunEnds(int from, int limit, ReadBuffers.Level runs) {
     int to = Math.min(limit, from + SelectedRange.MAX_ROWS);
