@@ -1,5 +1,6 @@
 package dev.skipline.broker.topgroups;
 
+import com.google.common.primitives.Ints;
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -9,8 +10,11 @@ import dev.skipline.core.function.SearchPosition;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.database.ColumnStatistics;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +69,19 @@ public record KeyCardinality(
       List<PartRead> unfiltered =
           reads.stream().map(read -> new PartRead(read.part(), Filter.ALL)).toList();
       valueCount =
-          ChunkSampler.selectPart(scanner, unfiltered).countGroups(List.of(column), 1).rowCount();
+          estimateValues(
+              ChunkSampler.selectPart(scanner, unfiltered).countGroups(List.of(column), 1));
       history.chunkValueCounts.put(key, valueCount);
     }
     return valueCount;
+  }
+
+  /** Chao's estimator, which adds unseen values by those that occur once and twice. */
+  private static int estimateValues(Batch groups) {
+    long[] counts = Arrays.copyOf(((LongVector) groups.getColumn(1)).values(), groups.rowCount());
+    long onceCount = Arrays.stream(counts).filter(count -> count == 1).count();
+    long twiceCount = Arrays.stream(counts).filter(count -> count == 2).count();
+    return Ints.saturatedCast(counts.length + onceCount * (onceCount - 1) / (2 * twiceCount + 2));
   }
 
   boolean hasLargeBaseReads(long minRowCount) {

@@ -6,6 +6,7 @@ import dev.skipline.broker.cache.SeriesShape;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -22,6 +23,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.core.vector.VectorList;
+import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.GroupFilter;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
@@ -60,6 +62,8 @@ record RangedGroupsReader(
   /** Fewer groups in a segment are cheap to build. */
   private static final int MIN_GROUP_COUNT = 4096;
 
+  private static final int MIN_SET_COUNT = 2048;
+
   private static final int MAX_BUCKETS_PER_SEGMENT = 24;
   private static final int MIN_SAMPLE_CHUNKS = 4;
   private static final int MAX_FIRST_SAMPLE_CHUNKS = 16;
@@ -83,6 +87,7 @@ record RangedGroupsReader(
     if (4 * top.query().selection().limit() > 3 * TopGroupsQuery.MAX_LIMIT
         || !scanner.storage().hasFeatureLevel(SearchPosition.FEATURE_LEVEL)
         || cardinality.findClusterKey(top.query().groups().keys()) != null
+        || !top.query().groups().aggregates().stream().allMatch(RangedGroupsReader::suitsGaps)
         || !hasManyGroups()
         || scanner.pruner().estimateRows(reads) < KeyCardinality.MIN_SAMPLED_ROWS
         || !hasAdditiveWeight()) {
@@ -113,10 +118,18 @@ record RangedGroupsReader(
     return groups;
   }
 
+  /** A gap would collect the values of all its groups in one list or histogram. */
+  private static boolean suitsGaps(AggregateCall call) {
+    return AggregateStates.isCompact(call) || call.function() == AggregateFunction.COUNT;
+  }
+
   private boolean hasManyGroups() {
+    boolean hasSets =
+        !top.query().groups().aggregates().stream().allMatch(AggregateStates::isCompact);
     double bucketCount = Math.min(MAX_BUCKETS_PER_SEGMENT, countBuckets());
     return listSampledKeys().stream().anyMatch(key -> countDivisibleValues(key) > 0)
-        && bucketCount * cardinality.estimateGroups(listSampledKeys()) >= MIN_GROUP_COUNT;
+        && bucketCount * cardinality.estimateGroups(listSampledKeys())
+            >= (hasSets ? MIN_SET_COUNT : MIN_GROUP_COUNT);
   }
 
   private double countBuckets() {

@@ -136,7 +136,8 @@ record RunBoundedGroupsReader(
         (long) values.maximum(),
         rangeBits,
         timeKeyIndex,
-        periodMicros);
+        periodMicros,
+        top.query().selection().limit() / valueCount);
   }
 
   private static boolean isTimestamp(Expression key) {

@@ -48,6 +48,12 @@ public record TopGroupsChooser(
    */
   private static final int MAX_GROUPS_PER_VALUE = 1024;
 
+  /** So many groups of ranges are merged whole, which avoids the risk of a second scan. */
+  private static final int MAX_RANGED_GROUPS = 1 << 15;
+
+  /** A session that widens its window sends a query about this often to one broker. */
+  private static final int MAX_UNCACHED_REPEATS = 2;
+
   /** The top-N plans that a query may use. */
   public enum Plans {
     NONE,
@@ -88,7 +94,7 @@ public record TopGroupsChooser(
     if (rollups.steps().isEmpty() && plans == Plans.ALL) {
       result = readRunBoundedGroups(query, top, series);
     }
-    if (rollups.steps().isEmpty() && isCompact && result.isEmpty()) {
+    if (rollups.steps().isEmpty() && result.isEmpty()) {
       result = readRangedGroups(query, top, series);
     }
     if (result.isPresent() || (isCompact ? isSmallSeries(series) : hasFewGroups(groups))) {
@@ -110,7 +116,8 @@ public record TopGroupsChooser(
   private Optional<List<Batch>> readRunBoundedGroups(
       TableQuery query, TopGroupsQuery top, @Nullable SeriesShape series) {
     List<Expression> otherKeys = new ArrayList<>(top.query().groups().keys());
-    if (!otherKeys.remove(cardinality.findClusterKey(otherKeys))) {
+    if (!otherKeys.remove(cardinality.findClusterKey(otherKeys))
+        || (series == null && repaysCachedPartials(query, top))) {
       return Optional.empty();
     }
     Plans plans =
@@ -128,6 +135,18 @@ public record TopGroupsChooser(
         .readGroups();
   }
 
+  /** Run bounds are not cached, so a query that recurs takes truncated partials if they fit. */
+  private boolean repaysCachedPartials(TableQuery query, TopGroupsQuery top) {
+    List<Object> planKey = top.createPlanKey(query.table());
+    Expression predicate = WindowedPredicate.of(query.table(), query.predicate()).remainder();
+    List<Object> queryKey = List.of(planKey, top.query().hashCode(), predicate.hashCode());
+    return scanner.context().isCacheEnabled()
+        && top.query().groups().aggregates().stream().allMatch(AggregateStates::isCompact)
+        && top.query().selection().conjuncts().isEmpty()
+        && history.queryCounts.asMap().merge(queryKey, 1, Integer::sum) > MAX_UNCACHED_REPEATS
+        && history.overflowRowCounts.getIfPresent(planKey) == null;
+  }
+
   private Optional<List<Batch>> readRangedGroups(
       TableQuery query, TopGroupsQuery top, @Nullable SeriesShape series) {
     return new RangedGroupsReader(
@@ -139,7 +158,13 @@ public record TopGroupsChooser(
             WindowedPredicate.of(query.table(), query.predicate()).remainder(),
             top,
             series,
-            other -> readOther(query, other, Plans.WITHOUT_RUN_BOUNDS))
+            other ->
+                readOther(
+                    query,
+                    other,
+                    cardinality.estimateGroups(other.groups().keys()) <= MAX_RANGED_GROUPS
+                        ? Plans.NONE
+                        : Plans.WITHOUT_RUN_BOUNDS))
         .readGroups();
   }
 

@@ -25,6 +25,9 @@ public final class TopGroupsHistory {
   /** The hashes of the queries for which ranges or run bounds proved no result. */
   final Cache<List<Object>, Boolean> failedShapes = createCache();
 
+  /** How often the hashes of a query by the cluster key have come, in any time range. */
+  final Cache<List<Object>, Integer> queryCounts = createCache();
+
   /** The distinct values in one chunk, by table ID and column ID. */
   final Cache<List<Object>, Integer> chunkValueCounts = createCache();
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param rangeBits a range has 2 to the power of this many values
  * @param timeKeyIndex that of a further key that is a timestamp, or null
  * @param periodMicros the length of a period of that key
+ * @param heavyShare the share of runs, at most, that is expected to hold the first groups
  */
 public record RunBuckets(
     int keyIndex,
@@ -18,7 +19,8 @@ public record RunBuckets(
     long maxValue,
     int rangeBits,
     @Nullable Integer timeKeyIndex,
-    long periodMicros) {
+    long periodMicros,
+    double heavyShare) {
   /** The protocol version from which every node computes them. */
   public static final int FEATURE_LEVEL = 5;
 

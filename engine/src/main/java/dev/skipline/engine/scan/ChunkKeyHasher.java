@@ -59,6 +59,9 @@ final class ChunkKeyHasher {
 
   /** Updates the {@code hashes} of the block's rows, whose high bits are then well mixed. */
   void mixRows(RowBlock block, int[] hashes) {
+    if (codedValues != null && codedValues.getCodeCount() == 1) {
+      return;
+    }
     rowHashes = IntArrays.grow(rowHashes, block.getCapacity(), 0);
     if (codedValues == null) {
       hashValues(key.readTransient(block), rowHashes);

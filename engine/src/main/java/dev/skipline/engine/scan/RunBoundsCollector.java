@@ -8,6 +8,7 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.storage.encoding.CodeRuns;
 import dev.skipline.storage.encoding.ColumnChunk;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunBoundsCollector {
   private static final int SLOT_BITS = 12;
+
+  /** These allow for busy hours, and for a filter that leaves few values of the key. */
+  private static final int HEAVY_SHARE_FACTOR = 4;
+
+  private static final int MIN_HEAVY_RUNS = 16;
 
   /** A chunk of lesser weights cannot overflow a slot. A greater one makes its bound infinite. */
   private static final long MAX_WEIGHT = Long.MAX_VALUE / ColumnChunk.MAX_ROWS;
@@ -46,12 +52,21 @@ final class RunBoundsCollector {
   private long runBase;
   private long runPeak;
 
-  /** For each run of the chunk: the selected rows up to its end, and its bound so far. */
-  private int[] runEnds = {};
+  /** For each run of the chunk: the selected rows before it, and its bound. */
+  private int[] runOffsets = {};
 
   private float[] runBounds = {};
-  private int run;
+
+  /** The runs whose groups are summed, of which {@link #nextRun} have ended. */
+  private final IntArrayList summedRuns = new IntArrayList();
+
+  private int nextRun;
   private int addedRowCount;
+
+  /** The number of runs so far, and of those summed by the bit length of their bound. */
+  private long totalRunCount;
+
+  private final long[] runCountsByBits = new long[Long.SIZE];
 
   RunBoundsCollector(
       ScanOutput.GroupBounds output, RunBuckets buckets, BucketBounds bounds, ChunkReader reader) {
@@ -80,12 +95,9 @@ final class RunBoundsCollector {
     ColumnChunk chunk = runKey.accessPages(selection.getPages());
     CodeRuns runs = chunk.readRuns();
     int[] runStarts = runs.starts();
-    findRunEnds(selection, runStarts);
-    if (otherKeys.isEmpty() && weight == null) {
-      for (int index = 0; index < runStarts.length; index++) {
-        runBounds[index] = runEnds[index] - (index == 0 ? 0 : runEnds[index - 1]);
-      }
-    } else {
+    findRunOffsets(selection, runStarts);
+    boundShortRuns(runStarts.length);
+    if (!summedRuns.isEmpty()) {
       sumGroups(selection);
     }
     addBounds(
@@ -95,10 +107,10 @@ final class RunBoundsCollector {
                 : chunk.readVector(runStarts, runStarts.length)));
   }
 
-  private void findRunEnds(RowSelection selection, int[] runStarts) {
-    runEnds = IntArrays.grow(runEnds, runStarts.length, 0);
+  private void findRunOffsets(RowSelection selection, int[] runStarts) {
+    runOffsets = IntArrays.grow(runOffsets, runStarts.length + 1, 0);
     runBounds = new float[runStarts.length];
-    charge.declareBytes(20L * runEnds.length);
+    charge.declareBytes(32L * runOffsets.length);
     long[] bitmap = selection.getBitmap();
     long pages = selection.getPages();
     int rowCount = 0;
@@ -107,12 +119,42 @@ final class RunBoundsCollector {
       precedingCounts[word] = rowCount;
       rowCount += Long.bitCount(selectedWords[word]);
     }
-    for (int index = 1; index < runStarts.length; index++) {
+    for (int index = 0; index < runStarts.length; index++) {
       int word = runStarts[index] >>> 6;
-      runEnds[index - 1] =
+      runOffsets[index] =
           precedingCounts[word] + Long.bitCount(selectedWords[word] & ~(-1L << runStarts[index]));
     }
-    runEnds[runStarts.length - 1] = rowCount;
+    runOffsets[runStarts.length] = rowCount;
+  }
+
+  /**
+   * Bounds a run by its row count if that is well below the heavy groups so far, which holds for
+   * most rows of a skewed key. Lists the other runs.
+   */
+  private void boundShortRuns(int runCount) {
+    long maxRowCount =
+        weight != null ? 0 : otherKeys.isEmpty() ? Long.MAX_VALUE : findHeavyWeight() / 2;
+    totalRunCount += runCount;
+    summedRuns.clear();
+    for (int run = 0; run < runCount; run++) {
+      int rowCount = runOffsets[run + 1] - runOffsets[run];
+      if (rowCount <= maxRowCount) {
+        runBounds[run] = rowCount;
+      } else {
+        summedRuns.add(run);
+      }
+    }
+  }
+
+  /** Returns a bound that several times the expected share of heavy runs has reached, or 2. */
+  private long findHeavyWeight() {
+    double missingCount =
+        MIN_HEAVY_RUNS + HEAVY_SHARE_FACTOR * buckets.heavyShare() * totalRunCount;
+    int bits = runCountsByBits.length - 1;
+    for (; bits > 2 && missingCount > runCountsByBits[bits]; bits--) {
+      missingCount -= runCountsByBits[bits];
+    }
+    return 1L << (bits - 1);
   }
 
   private void sumGroups(RowSelection selection) {
@@ -124,7 +166,7 @@ final class RunBoundsCollector {
       runBase = 0;
       runPeak = 0;
     }
-    run = 0;
+    nextRun = 0;
     addedRowCount = 0;
     selection.forEachBlock(splitter, this::addBlock);
   }
@@ -134,17 +176,21 @@ final class RunBoundsCollector {
     Arrays.fill(hashes, 0, count, 0);
     otherKeys.forEach(key -> key.mixRows(block, hashes));
     LongVector weights = weight == null ? null : (LongVector) weight.readTransient(block);
-    for (int from = 0, to; from < count; from = to) {
-      to = Math.min(count, runEnds[run] - addedRowCount);
+    for (; nextRun < summedRuns.size(); nextRun++) {
+      int run = summedRuns.getInt(nextRun);
+      int from = Math.max(0, runOffsets[run] - addedRowCount);
+      int end = runOffsets[run + 1] - addedRowCount;
       if (weights == null) {
-        countRows(from, to);
+        countRows(from, Math.min(count, end));
       } else {
-        addWeights(weights, from, to);
+        addWeights(run, weights, from, Math.min(count, end));
       }
-      if (addedRowCount + to == runEnds[run]) {
-        runBounds[run++] += (float) (runPeak - runBase);
-        runBase = runPeak;
+      if (end > count) {
+        break;
       }
+      runBounds[run] += (float) (runPeak - runBase);
+      runCountsByBits[Long.SIZE - Long.numberOfLeadingZeros(runPeak - runBase)]++;
+      runBase = runPeak;
     }
     addedRowCount += count;
   }
@@ -163,7 +209,7 @@ final class RunBoundsCollector {
     runPeak = peak;
   }
 
-  private void addWeights(LongVector weights, int from, int to) {
+  private void addWeights(int run, LongVector weights, int from, int to) {
     for (int row = from; row < to; row++) {
       boolean isNull = weights.isNull(row);
       long value = isNull ? 0 : Math.max(0, weights.values()[row]);
