@@ -165,7 +165,7 @@ class TopGroupsTest {
     }
   }
 
-  private static long countRowsRead(TestCluster cluster, String sql) throws Exception {
+  static long countRowsRead(TestCluster cluster, String sql) throws Exception {
     String plan = cluster.queryRows("EXPLAIN (ANALYZE, FORMAT JSON) " + sql).getFirst();
     return Long.parseLong(plan.replaceFirst("(?s).*?\"rows_read\" ?: ?(\\d+).*", "$1"));
   }

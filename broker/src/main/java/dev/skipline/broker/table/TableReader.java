@@ -33,9 +33,12 @@ import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.ReadObserver;
 import dev.skipline.planner.access.RollupPlan;
 import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.ColumnStatistics;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -204,9 +207,15 @@ public final class TableReader {
   }
 
   private KeyCardinality createCardinality(List<PartRead> reads) {
+    Map<Integer, ColumnStatistics> statisticsByColumn = new HashMap<>();
     var statistics = new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context);
     return new KeyCardinality(
-        scanner, history, reads, id -> statistics.describeColumn(query.table(), id));
+        scanner,
+        history,
+        reads,
+        id ->
+            statisticsByColumn.computeIfAbsent(
+                id, _ -> statistics.describeColumn(query.table(), id)));
   }
 
   private List<Batch> readGroups(AccessPlan plan, Plans plans) {

@@ -2,6 +2,7 @@ package dev.skipline.broker.topgroups;
 
 import com.google.common.primitives.Ints;
 import dev.skipline.broker.read.PartScanner;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
@@ -20,8 +21,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates how many groups the keys of a large scan form in each of its segments. Synopses list
- * few strings, so the values of other text columns are counted in a chunk, once an hour.
+ * Estimates how many groups the keys of a scan form in each of its segments. Synopses list few
+ * strings, so the values of other text columns are counted in a chunk, once an hour.
  *
  * @param describeColumn returns what synopses tell of the column with an ID
  */
@@ -55,7 +56,7 @@ public record KeyCardinality(
   }
 
   /**
-   * Returns the values in one chunk of a text column that synopses do not list, and otherwise 0.
+   * Estimates from one chunk the values of a text column that synopses do not list; otherwise 0.
    */
   int countChunkValues(ColumnReference column) {
     if (column.type().kind() != TypeKind.TEXT
@@ -68,9 +69,15 @@ public record KeyCardinality(
     if (valueCount == null) {
       List<PartRead> unfiltered =
           reads.stream().map(read -> new PartRead(read.part(), Filter.ALL)).toList();
-      valueCount =
-          estimateValues(
-              ChunkSampler.selectPart(scanner, unfiltered).countGroups(List.of(column), 1));
+      try {
+        valueCount =
+            estimateValues(
+                ChunkSampler.selectPart(scanner, unfiltered).countGroups(List.of(column), 1));
+      } catch (SqlException _) {
+        // The query may not need the chunk that is unreachable.
+        scanner.context().checkCancellation();
+        return 0;
+      }
       history.chunkValueCounts.put(key, valueCount);
     }
     return valueCount;

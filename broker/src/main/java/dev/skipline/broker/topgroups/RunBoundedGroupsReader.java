@@ -7,6 +7,7 @@ import dev.skipline.broker.cache.SeriesShape;
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.TypeKind;
@@ -41,6 +42,7 @@ record RunBoundedGroupsReader(
     TopGroupsHistory history,
     KeyCardinality cardinality,
     List<PartRead> reads,
+    Expression predicate,
     TopGroupsQuery top,
     @Nullable SeriesShape series,
     Function<Expression, List<Batch>> restrictedReader) {
@@ -71,7 +73,7 @@ record RunBoundedGroupsReader(
         List.of(
             top.createPlanKey(scanner.table()),
             top.query().hashCode(),
-            reads.get(reads.size() / 2).filter().hashCode());
+            Expressions.collectColumns(predicate));
     if (history.failedShapes.getIfPresent(shape) != null
         || scanner.pruner().estimateRows(reads) < KeyCardinality.MIN_SAMPLED_ROWS / 4) {
       return Optional.empty();

@@ -129,6 +129,7 @@ public record TopGroupsChooser(
             history,
             cardinality,
             reads,
+            query.predicate(),
             top,
             series,
             restriction -> readRestricted(query, restriction, plans))
