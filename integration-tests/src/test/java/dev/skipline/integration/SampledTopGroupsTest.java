@@ -71,6 +71,24 @@ class SampledTopGroupsTest {
     }
   }
 
+  /** The rollup answers the whole days, and leaves half of the rows. */
+  @Test
+  void plansIncludeTheRowsOfRollups() throws Exception {
+    cluster.executeSql(
+        "CREATE TABLE r " + COLUMNS + " WITH (time_column = 'time', cluster_by = 'site')");
+    cluster.executeSql(
+        "CREATE MATERIALIZED VIEW daily AS SELECT date_trunc('day', time), site, host, count(*), sum(amount) FROM r GROUP BY 1, 2, 3");
+    cluster.executeSql(
+        "INSERT INTO r SELECT date '2026-02-01' + extract(day FROM time)::int % 3 + (time - date_trunc('day', time)), site % 5000, host, kind, ratio, amount FROM regular WHERE amount > 400 AND site % 7 <> extract(day FROM time)::int % 3");
+    for (String keys : List.of("site", "host", "site, host")) {
+      for (String aggregate : List.of("count(*)", "sum(amount)")) {
+        assertEqualsFullScan(
+            "SELECT %s, %s FROM r WHERE time > '2026-02-01 03:00' AND time < '2026-02-03 07:00' GROUP BY %s ORDER BY 1 DESC, %s LIMIT 5"
+                .formatted(aggregate, keys, keys, keys));
+      }
+    }
+  }
+
   /**
    * Parts are sorted by different keys, overlap in time and lack a column. The heaviest groups have
    * values that no sampled part has.

@@ -232,6 +232,7 @@ public final class TableReader {
                 createCardinality(reads),
                 rollups,
                 reads,
+                planner::selectMatchingReads,
                 this::collectGroups)
             .readGroups(query, plans);
     if (topGroups.isPresent()) {

@@ -37,6 +37,9 @@ public record KeyCardinality(
   /** A smaller scan does not repay a sample. */
   static final long MIN_SAMPLED_ROWS = Long.getLong("skipline.minSampledRows", 1 << 25);
 
+  /** A smaller one does not repay the further round trip of run bounds. */
+  static final long MIN_BOUNDED_ROWS = MIN_SAMPLED_ROWS / 4;
+
   public double estimateGroups(List<Expression> keys) {
     double groupCount = 1;
     for (Expression key : keys) {

@@ -75,7 +75,7 @@ record RunBoundedGroupsReader(
             top.query().hashCode(),
             Expressions.collectColumns(predicate));
     if (history.failedShapes.getIfPresent(shape) != null
-        || scanner.pruner().estimateRows(reads) < KeyCardinality.MIN_SAMPLED_ROWS / 4) {
+        || scanner.pruner().estimateRows(reads) < KeyCardinality.MIN_BOUNDED_ROWS) {
       return Optional.empty();
     }
     int bucketCount =
@@ -106,7 +106,6 @@ record RunBoundedGroupsReader(
     ColumnReference key = cardinality.findClusterKey(top.query().groups().keys());
     if (key == null
         || !key.type().kind().isInteger()
-        || !cardinality.hasLargeBaseReads(KeyCardinality.MIN_SAMPLED_ROWS / 4)
         || !scanner.storage().hasFeatureLevel(RunBuckets.FEATURE_LEVEL)) {
       return null;
     }

@@ -18,12 +18,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tries the plans that find the first groups of a query without building all others.
  *
  * @param reads the rows that {@code rollups} leave
+ * @param baseReadSource returns the reads that would answer the query without rollups
  * @param reader returns the final batches of an auxiliary query, which may use the given plans
  */
 public record TopGroupsChooser(
@@ -33,6 +35,7 @@ public record TopGroupsChooser(
     KeyCardinality cardinality,
     RollupPlan rollups,
     List<PartRead> reads,
+    Supplier<List<PartRead>> baseReadSource,
     BiFunction<TableQuery, Plans, List<Batch>> reader) {
   /** The limits of {@link #isSmallSeries}. Each segment of a bucket may return all its groups. */
   private static final long MIN_SERIES_ROWS = 1 << 18;
@@ -53,6 +56,9 @@ public record TopGroupsChooser(
 
   /** A session that widens its window sends a query about this often to one broker. */
   private static final int MAX_UNCACHED_REPEATS = 2;
+
+  /** Rollups that leave more than one row in this many do not keep a query from any plan. */
+  private static final int MAX_ROWS_PER_REMAINING_ROW = 3;
 
   /** The top-N plans that a query may use. */
   public enum Plans {
@@ -90,12 +96,13 @@ public record TopGroupsChooser(
             ? null
             : SeriesShape.matchQuery(query, cardinality::estimateGroups);
     boolean isCompact = groups.groups().aggregates().stream().allMatch(AggregateStates::isCompact);
+    List<PartRead> baseReads = findBaseReads();
     Optional<List<Batch>> result = Optional.empty();
-    if (rollups.steps().isEmpty() && plans == Plans.ALL) {
-      result = readRunBoundedGroups(query, top, series);
+    if (!baseReads.isEmpty() && plans == Plans.ALL) {
+      result = readRunBoundedGroups(query, top, series, baseReads);
     }
-    if (rollups.steps().isEmpty() && result.isEmpty()) {
-      result = readRangedGroups(query, top, series);
+    if (!baseReads.isEmpty() && result.isEmpty()) {
+      result = readRangedGroups(query, top, series, baseReads);
     }
     if (result.isPresent() || (isCompact ? isSmallSeries(series) : hasFewGroups(groups))) {
       return result;
@@ -113,8 +120,27 @@ public record TopGroupsChooser(
         .readGroups();
   }
 
+  /** Returns reads of all the query's rows; none if they are few or mostly in rollups. */
+  private List<PartRead> findBaseReads() {
+    if (!cardinality.hasLargeBaseReads(KeyCardinality.MIN_BOUNDED_ROWS)) {
+      return List.of();
+    }
+    if (rollups.steps().isEmpty()) {
+      return reads;
+    }
+    List<PartRead> allReads = baseReadSource.get();
+    long minRowCount = PartRead.sumRows(allReads) / MAX_ROWS_PER_REMAINING_ROW;
+    return PartRead.sumRows(reads) >= minRowCount
+            && scanner.pruner().estimateRows(reads) >= minRowCount
+        ? allReads
+        : List.of();
+  }
+
   private Optional<List<Batch>> readRunBoundedGroups(
-      TableQuery query, TopGroupsQuery top, @Nullable SeriesShape series) {
+      TableQuery query,
+      TopGroupsQuery top,
+      @Nullable SeriesShape series,
+      List<PartRead> baseReads) {
     List<Expression> otherKeys = new ArrayList<>(top.query().groups().keys());
     if (!otherKeys.remove(cardinality.findClusterKey(otherKeys))
         || (series == null && repaysCachedPartials(query, top))) {
@@ -128,7 +154,7 @@ public record TopGroupsChooser(
             scanner,
             history,
             cardinality,
-            reads,
+            baseReads,
             query.predicate(),
             top,
             series,
@@ -149,13 +175,16 @@ public record TopGroupsChooser(
   }
 
   private Optional<List<Batch>> readRangedGroups(
-      TableQuery query, TopGroupsQuery top, @Nullable SeriesShape series) {
+      TableQuery query,
+      TopGroupsQuery top,
+      @Nullable SeriesShape series,
+      List<PartRead> baseReads) {
     return new RangedGroupsReader(
             scanner,
             cache,
             history,
             cardinality,
-            reads,
+            baseReads,
             WindowedPredicate.of(query.table(), query.predicate()).remainder(),
             top,
             series,

@@ -149,7 +149,7 @@ final class CubeSearch {
             served.stream().filter(demand -> !demand.aggregates.intersects(missingStates)).toList(),
             items);
     Appraiser.RowCosts costs = grain.estimateCosts(aggregates, 0);
-    double rowPrice = priceRow(costs.buildNanos(), costs.byteCount());
+    double rowPrice = priceRow(grain, costs.buildNanos(), costs.byteCount());
     Draft best = new Draft(grain, missingKeys, aggregates, 1, 0, Double.NEGATIVE_INFINITY);
     double savedNanos = 0;
     for (int count = 1; count <= AgeClasses.COUNT; count++) {
@@ -162,8 +162,10 @@ final class CubeSearch {
     return best;
   }
 
-  private double priceRow(double buildNanos, double byteCount) {
-    return appraiser.computePrice(buildNanos / HORIZON_FACTOR, byteCount);
+  private double priceRow(RollupGrain grain, double buildNanos, double byteCount) {
+    return appraiser.computePrice(
+        buildNanos * LearningCosts.estimateRiskFactor(grain.groupShare) / HORIZON_FACTOR,
+        byteCount);
   }
 
   private BitSet findMissingKeys(List<Expression> keys) {
@@ -195,7 +197,7 @@ final class CubeSearch {
       if (surplusNanos[item] > 0) {
         AggregateCall call = items.aggregates.get(item);
         surplusNanos[item] -=
-            rowCount * priceRow(grain.estimateBuildNanos(call), grain.estimateBytes(call));
+            rowCount * priceRow(grain, grain.estimateBuildNanos(call), grain.estimateBytes(call));
       }
     }
     BitSet omitted = new BitSet();

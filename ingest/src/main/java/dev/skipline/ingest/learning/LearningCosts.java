@@ -45,7 +45,20 @@ final class LearningCosts {
   private static final double KEY_BYTES = 0.5;
   private static final double SKETCH_BYTES = 2048;
 
+  /** The group share from which a rollup must repay more, and the most by which it must. */
+  private static final double MAX_SAFE_GROUP_SHARE = 0.01;
+
+  private static final double MAX_RISK_FACTOR = 4;
+
   private LearningCosts() {}
+
+  /**
+   * Returns how many times more of its build a rollup must have been able to save. A large one fits
+   * the few logged queries of one combination of keys, and displaces other data from page caches.
+   */
+  static double estimateRiskFactor(double groupShare) {
+    return Math.clamp(groupShare / MAX_SAFE_GROUP_SHARE, 1, MAX_RISK_FACTOR);
+  }
 
   /** Whether the state is a set or histogram. */
   static boolean collectsValues(AggregateCall call) {

@@ -361,7 +361,10 @@ final class RollupSelector {
     double forecastFactor =
         Math.clamp(Math.sqrt(queryCount / MIN_FORECAST_QUERY_COUNT), 1, MAX_FORECAST_FACTOR);
     return appraiser
-        .withRepaidShare(appraiser.repaidShare() / forecastFactor)
+        .withRepaidShare(
+            appraiser.repaidShare()
+                * LearningCosts.estimateRiskFactor(design.grain.groupShare)
+                / forecastFactor)
         .appraiseTemplate(design.template, option.extended, savings.nanosByClass, costs);
   }
 

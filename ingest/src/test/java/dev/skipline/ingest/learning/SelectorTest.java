@@ -229,6 +229,16 @@ class SelectorTest {
   }
 
   @Test
+  void largeRollupIsNotBuiltBeforeItsQueriesHaveRepaidIt() {
+    addQueries(60, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
+    assertThat(selectRollups()).isEmpty();
+    addQueries(200, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
+    assertThat(selectRollups())
+        .singleElement()
+        .matches(candidate -> candidate.savedNanos() > candidate.buildNanos());
+  }
+
+  @Test
   void rollupCoversOnlyTheDaysThatRepayIt() {
     addQueries(50, 2, getSmallColumn(0));
     assertThat(selectRollups()).singleElement().extracting(Candidate::getDayCount).isEqualTo(8);
