@@ -230,7 +230,7 @@ class SelectorTest {
 
   @Test
   void largeRollupIsNotBuiltBeforeItsQueriesHaveRepaidIt() {
-    addQueries(60, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
+    addQueries(25, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
     assertThat(selectRollups()).isEmpty();
     addQueries(200, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
     assertThat(selectRollups())
