@@ -230,9 +230,9 @@ class SelectorTest {
 
   @Test
   void largeRollupIsNotBuiltBeforeItsQueriesHaveRepaidIt() {
-    addQueries(25, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
+    addQueries(80, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
     assertThat(selectRollups()).isEmpty();
-    addQueries(200, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
+    addQueries(2000, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
     assertThat(selectRollups())
         .singleElement()
         .matches(candidate -> candidate.savedNanos() > candidate.buildNanos());

@@ -2,7 +2,6 @@ package dev.skipline.storage.encoding;
 
 import dev.skipline.core.filter.Domain;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -12,7 +11,7 @@ import java.util.function.Supplier;
 public final class DomainTranslations {
   private static final int MAX_DOMAIN_COUNT = 4;
 
-  private final Map<Domain, DictionarySearch> searches = new IdentityHashMap<>(2);
+  private final IdentityHashMap<Domain, DictionarySearch> searches = new IdentityHashMap<>(2);
   private int dictionaryId = ColumnChunk.NO_SHARED_DICTIONARY;
 
   DictionarySearch findSearch(
