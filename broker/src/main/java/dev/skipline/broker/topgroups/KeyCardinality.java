@@ -43,8 +43,8 @@ public record KeyCardinality(
   public double estimateGroups(List<Expression> keys) {
     double groupCount = 1;
     for (Expression key : keys) {
-      groupCount *=
-          SearchPosition.match(key) instanceof SearchPosition search ? search.countPositions() : 1;
+      SearchPosition search = SearchPosition.match(key);
+      groupCount *= search == null ? 1 : search.countPositions();
     }
     for (ColumnReference column :
         Expressions.collectColumns(

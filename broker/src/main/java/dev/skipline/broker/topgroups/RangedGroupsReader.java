@@ -292,7 +292,8 @@ record RangedGroupsReader(
   private static Batch restoreKeys(List<Expression> keys, Batch batch) {
     List<Vector> columns = new ArrayList<>(batch.columns());
     for (int index = 0; index < keys.size(); index++) {
-      if (SearchPosition.match(keys.get(index)) instanceof SearchPosition search) {
+      SearchPosition search = SearchPosition.match(keys.get(index));
+      if (search != null) {
         LongVector positions = (LongVector) batch.getColumn(index);
         int[] subscripts = new int[batch.rowCount()];
         Arrays.setAll(

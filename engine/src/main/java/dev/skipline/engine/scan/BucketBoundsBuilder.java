@@ -27,8 +27,9 @@ final class BucketBoundsBuilder implements ResultBuilder {
   public Collector createCollector(ChunkReader reader) {
     memory.reserveBytes((long) Float.BYTES * output.bucketCount());
     BucketBounds bounds = new BucketBounds(output.bucketCount());
+    RunBuckets runs = output.runs();
     Consumer<RowSelection> adder =
-        output.runs() instanceof RunBuckets runs
+        runs != null
             ? new RunBoundsCollector(output, runs, bounds, reader)::addRows
             : createHashAdder(bounds, reader);
     return new Collector() {

@@ -230,9 +230,11 @@ class SelectorTest {
 
   @Test
   void largeRollupIsNotBuiltBeforeItsQueriesHaveRepaidIt() {
-    addQueries(80, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
+    Expression predicate =
+        FACTORY.createCall(">", PHONE, new Expression.Constant("5", DataType.TEXT));
+    addQueries(30, AgeClasses.COUNT, TOWER, getSmallColumn(0), predicate);
     assertThat(selectRollups()).isEmpty();
-    addQueries(2000, AgeClasses.COUNT, TOWER, getSmallColumn(0), getSmallColumn(1));
+    addQueries(200, AgeClasses.COUNT, TOWER, getSmallColumn(0), predicate);
     assertThat(selectRollups())
         .singleElement()
         .matches(candidate -> candidate.savedNanos() > candidate.buildNanos());
