@@ -201,6 +201,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         defineLoadFiles(),
         defineRemovals(),
         defineRetainedFiles(),
+        ErasureTable.defineTable(),
         defineGracePeriod(),
         defineParts(),
         defineSegments(),
@@ -305,6 +306,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
                     .map(OverwriteHistory.Overwrite::removedRowCount)
                     .reduce(Long::sum)
                     .orElse(null))
+        .addColumn("deleted_row_count", DataType.BIGINT, row -> row.load().countDeletedRows())
         .buildFilteredTable("loads", row -> row.table().schema(), SystemTables::streamLoads);
   }
 
@@ -422,6 +424,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
     return new TableBuilder<PartRow>()
         .addPartColumns(row -> row)
         .addColumn("row_count", DataType.BIGINT, row -> row.part().rowCount())
+        .addColumn("deleted_row_count", DataType.BIGINT, row -> row.part().getDeletedRowCount())
         .addColumn("chunk_count", DataType.INTEGER, row -> (long) row.part().chunkCount())
         .addColumn("segment_count", DataType.INTEGER, row -> (long) row.part().segments().size())
         .addColumn("load_count", DataType.INTEGER, row -> (long) row.part().loadNumbers().size())

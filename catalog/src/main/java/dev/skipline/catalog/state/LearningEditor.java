@@ -6,6 +6,7 @@ import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearnedProjection.Mode;
+import dev.skipline.core.schema.Literals;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
@@ -90,6 +91,18 @@ final class LearningEditor {
             editor.getTable(change.tableId()),
             learned ->
                 learned.id() == change.projectionId() && learned.mode() == change.expectedMode()));
+  }
+
+  /** Drops the learned rollups whose definitions have a constant of a query, in any mode. */
+  void dropRollupsWithLiterals() {
+    for (Table table : editor.tables.values()) {
+      editor.putTable(
+          dropProjections(
+              table,
+              learned ->
+                  learned.projection() instanceof Projection.Rollup rollup
+                      && Literals.hasLiteral(rollup.keys(), rollup.aggregates())));
+    }
   }
 
   /** Stores {@code table} without the projections and parts that the modes and settings forbid. */

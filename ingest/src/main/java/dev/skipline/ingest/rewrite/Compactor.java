@@ -32,6 +32,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -193,9 +194,27 @@ public final class Compactor {
           merges.putIfAbsent(new DayKey(tableId, first.projectionId(), first.day()), outdated);
         }
       }
+      groupErasedParts(state, tableId)
+          .forEach((key, parts) -> {
+            if (areReadable(parts, state) && !holdsAny(parts, reservedLoads)) {
+              merges.put(key, parts);
+            }
+          });
     }
     claimedDays.forEach(merges::remove);
     return merges;
+  }
+
+  /** Takes only the oldest erasure that has live parts, so that later ones cannot starve it. */
+  private static Map<DayKey, List<Part>> groupErasedParts(CatalogState state, long tableId) {
+    return state.erasures().erasures().stream()
+        .filter(erasure -> erasure.tableId() == tableId)
+        .map(erasure -> erasure.listPendingParts(state))
+        .filter(parts -> !parts.isEmpty())
+        .limit(1)
+        .flatMap(List::stream)
+        .collect(
+            Collectors.groupingBy(part -> new DayKey(tableId, part.projectionId(), part.day())));
   }
 
   private static boolean holdsAny(List<Part> parts, Set<Long> loadNumbers) {
@@ -243,6 +262,10 @@ public final class Compactor {
       PlacementInput.checkAcceptsFiles(lease.getState());
       try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
         List<Part> merged = plan.buildParts(job, lease.getState(), context);
+        if (holdsAny(sources, catalog.getCachedState().collectReservedLoads())) {
+          // The commit would fail a DELETE that has begun meanwhile.
+          return;
+        }
         job.commitWrite(
             Commit.of(job.getWriteId(), table.schema(), plan.getRemovedParts(), merged)
                 .withRowRevisions(lease.getState()),

@@ -85,12 +85,16 @@ public final class ReadService implements AutoCloseable {
     loadMeter = new LoadMeter(server, executor, warmUp);
     server.register(
         ReadProtocol.GET_LOAD, _ -> CompletableFuture.completedFuture(loadMeter.getLoad()));
+    ErasureService.registerHandlers(server, store, heldResults, warmUp);
     files = new LocalReader(store, scrubber);
     SharedCacheService.registerHandlers(server, Runtime.getRuntime().maxMemory() / 12);
     server.registerTask(ReadProtocol.SCAN, this::startSampledScan);
     server.registerTask(
         ReadProtocol.READ_MANIFESTS,
         (request, task) -> runTask(task, () -> files.readManifests(request)));
+    server.registerTask(
+        ReadProtocol.READ_DELETION_VECTORS,
+        (request, task) -> runTask(task, () -> files.readDeletionVectors(request)));
     server.registerTask(
         ExchangeProtocol.RUN_FRAGMENT,
         (request, task) -> runTask(task, () -> runFragment(request, task)));

@@ -19,9 +19,11 @@ import dev.skipline.storage.segment.Segment;
 import dev.skipline.worker.store.IdentityLog.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -299,6 +301,24 @@ public final class FileStore {
   /** Returns all files, damaged ones included. */
   public List<LocalFile> listFiles() {
     return files.values().stream().map(Entry::file).toList();
+  }
+
+  /** Returns the files in the directory, those whose deletion is deferred included. */
+  public List<FileId> listDirectory() throws IOException {
+    // A crash must not bring back a file that was reported as deleted.
+    DurableFiles.syncPath(drive.fileDirectory);
+    List<FileId> ids = new ArrayList<>();
+    for (Path path : MoreFiles.listFiles(drive.fileDirectory)) {
+      try {
+        LocalFile file = LocalFile.fromPath(path);
+        if (file != null) {
+          ids.add(file.id());
+        }
+      } catch (NoSuchFileException _) {
+        // The file was deleted after the listing.
+      }
+    }
+    return ids;
   }
 
   /** Returns the files that were corrupt, truncated or missing when last verified. */
