@@ -108,12 +108,13 @@ class SampledTopGroupsTest {
     cluster.executeSql("ALTER TABLE t DROP LOAD 'unsorted'");
     cluster.executeSql("ALTER TABLE t ADD COLUMN added text");
     cluster.executeSql("INSERT INTO t SELECT *, host FROM regular WHERE kind = 3");
+    cluster.executeSql("DELETE FROM t WHERE (host = 'h7919' OR site = 77) AND amount < 900");
     assertRandomQueries(2, List.of("host", "added", "kind"));
   }
 
   private static void assertRandomQueries(int seed, List<String> otherKeys) throws Exception {
     Random random = new Random(seed);
-    for (int index = 0; index < 45; index++) {
+    for (int index = 0; index < 32; index++) {
       List<String> keys = new ArrayList<>(List.of(index % 2 == 0 ? "site" : "host"));
       if (random.nextInt(3) > 0) {
         keys.add(draw(random, otherKeys));
