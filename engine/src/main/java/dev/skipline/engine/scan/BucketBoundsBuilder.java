@@ -1,14 +1,14 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.expression.Expression;
 import dev.skipline.core.memory.MemoryBudget;
-import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.partition.BucketBounds;
+import dev.skipline.engine.plan.RunBuckets;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.FileId;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,35 +27,46 @@ final class BucketBoundsBuilder implements ResultBuilder {
   public Collector createCollector(ChunkReader reader) {
     memory.reserveBytes((long) Float.BYTES * output.bucketCount());
     BucketBounds bounds = new BucketBounds(output.bucketCount());
-    KeyHasher keys = new KeyHasher(output.keys(), reader);
-    ChunkExpression weight = new ChunkExpression(output.weight(), reader);
-    BlockSplitter splitter =
-        BlockSplitter.forExpressions(
-            Stream.concat(keys.listExpressions().stream(), Stream.of(weight)).toList());
-    float nullWeight = output.nullsFirst() ? Float.POSITIVE_INFINITY : 0;
-    boolean countsRows = output.weight().equals(new Expression.Constant(1L, DataType.BIGINT));
+    RunBuckets runs = output.runs();
+    Consumer<RowSelection> adder =
+        runs != null
+            ? new RunBoundsCollector(output, runs, bounds, reader)::addRows
+            : createHashAdder(bounds, reader);
     return new Collector() {
       @Override
       public void collectRows(FileId segmentId, RowSelection selection) {
-        int rowCount = selection.countRows();
-        keys.prepareChunk(rowCount);
-        weight.prepareChunk(rowCount);
-        selection.forEachBlock(
-            splitter,
-            block -> {
-              long[] hashes = keys.hashRows(block);
-              if (countsRows) {
-                bounds.countRows(hashes, block.getCount());
-              } else {
-                bounds.addRows(hashes, (LongVector) weight.readTransient(block), nullWeight);
-              }
-            });
+        adder.accept(selection);
       }
 
       @Override
       public void flushRows() {
         addBounds(bounds);
       }
+    };
+  }
+
+  private Consumer<RowSelection> createHashAdder(BucketBounds bounds, ChunkReader reader) {
+    KeyHasher keys = new KeyHasher(output.keys(), reader);
+    ChunkExpression weight = new ChunkExpression(output.weight(), reader);
+    BlockSplitter splitter =
+        BlockSplitter.forExpressions(
+            Stream.concat(keys.listExpressions().stream(), Stream.of(weight)).toList());
+    float nullWeight = output.nullsFirst() ? Float.POSITIVE_INFINITY : 0;
+    boolean countsRows = output.countsRows();
+    return selection -> {
+      int rowCount = selection.countRows();
+      keys.prepareChunk(rowCount);
+      weight.prepareChunk(rowCount);
+      selection.forEachBlock(
+          splitter,
+          block -> {
+            long[] hashes = keys.hashRows(block);
+            if (countsRows) {
+              bounds.countRows(hashes, block.getCount());
+            } else {
+              bounds.addRows(hashes, (LongVector) weight.readTransient(block), nullWeight);
+            }
+          });
     };
   }
 

@@ -229,6 +229,18 @@ class SelectorTest {
   }
 
   @Test
+  void largeRollupIsNotBuiltBeforeItsQueriesHaveRepaidIt() {
+    Expression predicate =
+        FACTORY.createCall(">", PHONE, new Expression.Constant("5", DataType.TEXT));
+    addQueries(30, AgeClasses.COUNT, TOWER, getSmallColumn(0), predicate);
+    assertThat(selectRollups()).isEmpty();
+    addQueries(200, AgeClasses.COUNT, TOWER, getSmallColumn(0), predicate);
+    assertThat(selectRollups())
+        .singleElement()
+        .matches(candidate -> candidate.savedNanos() > candidate.buildNanos());
+  }
+
+  @Test
   void rollupCoversOnlyTheDaysThatRepayIt() {
     addQueries(50, 2, getSmallColumn(0));
     assertThat(selectRollups()).singleElement().extracting(Candidate::getDayCount).isEqualTo(8);

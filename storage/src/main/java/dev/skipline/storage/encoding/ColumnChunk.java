@@ -157,6 +157,19 @@ public interface ColumnChunk {
     return pages;
   }
 
+  /** Lets a text chunk reuse the searches of the earlier chunks of its column and segment. */
+  default void shareTranslations(DomainTranslations translations) {}
+
+  CodeRuns readRuns();
+
+  /**
+   * Returns for each code how many of the ascending {@code bounds} are at most its string; null
+   * unless the chunk has a text dictionary.
+   */
+  default int @Nullable [] rankCodes(byte[][] bounds, int nullRank) {
+    return null;
+  }
+
   /** Returns the rows as packed words, or null if they have none or a small dictionary. */
   default @Nullable PackedText findPackedText() {
     return null;
