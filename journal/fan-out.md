@@ -37,7 +37,8 @@ The simulation in `ReplicaChooserTest`, 30 nodes. Each cell is nodes per query, 
 | 20%; 1,000 | 7.1; 1.50 | 6.7; 1.44 | 23.3; 1.20 | 13.7; 1.04 | 29.8; 1.20 | 29.8; 1.20 |
 | 60%; 1,000 | 7.1; 1.51 | 7.1; 1.51 | 23.5; 1.32 | 23.5; 1.32 | 29.8; 1.20 | 29.8; 1.20 |
 
-The simulation does not model the page cache.
+The simulation does not model the page cache. The last cell of its second row was a loss: 75M rows on 12 nodes take much longer, to save 18 requests. A cover must now also save
+one request for each 2M rows. And rows count by their measured cost, down to 40%, since the segments at a window's edge had 300,000 rows at 2 to 4 ns each.
 
 ## Placement
 
@@ -54,6 +55,7 @@ The simulation does not model the page cache.
 |---|---|---|
 | Any connection with a pending call, such as a build's or an exchange's | A ping after 50 ms of silence, and a timer of its own every 25 ms | 500 ms, unless a router or Raft reads the silence. Then a quarter of the newest call's age, from 50 to 500 ms. One timer for each event loop. |
 | Each write with a slow call | A ping to every node four times a second: 1,200 calls a second for each build on the catalog leader, and for each load on its broker | The writes of a process share their pings. Builds and compactions ping every 2.7 s. |
+| Load probes while statements wait | Every node without a recent reply, five times a second from each broker | At most 32, or a tenth of the nodes, every 100 ms |
 | A node that was silent for 200 ms, as in a garbage collection | All its requests were repeated, however old | A request waits for a third of its age, up to 2 s |
 
 The leader lost its term to one collection of 270 ms. G1's default target of 200 ms equals the shortest election timeout, so catalog members now ask for 40 ms. That was not measured.

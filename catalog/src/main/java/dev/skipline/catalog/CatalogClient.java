@@ -24,6 +24,7 @@ import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.NodeConfig;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
+import dev.skipline.rpc.TimeSlices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +113,8 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     this.broker = broker;
     connection = new CatalogConnection(rpc, members, RETRY_INTERVAL);
     if (broker != null) {
-      reader.prestartCoreThread();
+      // Every statement waits for this thread.
+      reader.execute(TimeSlices::shortenCurrentSlice);
     }
     var _ =
         renewer.scheduleWithFixedDelay(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * time slice does so, and its share of the CPU stays the same; see journal/fan-out.md. Older
  * kernels ignore the request, and other systems get none.
  */
-final class TimeSlices {
+public final class TimeSlices {
   private static final long SHORT_SLICE_NANOS = 100_000;
 
   // The first version of struct sched_attr.
@@ -50,7 +50,7 @@ final class TimeSlices {
   }
 
   /** Shortens the calling thread's slice. It keeps its nice value, and new threads the default. */
-  static void shortenCurrentSlice() {
+  public static void shortenCurrentSlice() {
     if (SYSCALL == null) {
       return;
     }

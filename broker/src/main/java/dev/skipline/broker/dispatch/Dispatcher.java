@@ -183,7 +183,7 @@ public final class Dispatcher<T> implements AutoCloseable {
   /** Groups tasks by chosen replica. Throws if a task has neither a replica nor a request left. */
   private List<Attempt<T>> assignTasks(List<DispatchedTask<T>> tasks) {
     ReplicaChooser chooser = new ReplicaChooser(router, avoidedNodeIds);
-    chooser.planCover(tasks, task -> task.file, task -> protocol.getRowCount(task.value));
+    chooser.planCover(tasks, task -> task.file, this::weighTask);
     List<Attempt<T>> attempts = new ArrayList<>();
     Map<RoutedNode, Attempt<T>> latestAttempts = new HashMap<>();
     for (DispatchedTask<T> task : tasks) {
@@ -228,11 +228,15 @@ public final class Dispatcher<T> implements AutoCloseable {
   private @Nullable RoutedNode chooseReplica(ReplicaChooser chooser, DispatchedTask<T> task) {
     return chooser.chooseReplica(
         task.file,
-        protocol.getRowCount(task.value),
+        weighTask(task),
         nodeId ->
             task.failedNodeIds.contains(nodeId)
                 || task.isActiveOn(nodeId)
                 || (!task.attempts.isEmpty() && isBrieflySilent(nodeId)));
+  }
+
+  private long weighTask(DispatchedTask<T> task) {
+    return ReplicaChooser.weighRows(protocol.getRowCount(task.value), protocol.getNanosPerRow());
   }
 
   /** A hedge to such a node would add load while many replies are late. It can follow later. */

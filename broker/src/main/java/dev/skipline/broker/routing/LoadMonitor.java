@@ -4,6 +4,7 @@ import dev.skipline.broker.admission.Admission;
 import dev.skipline.broker.admission.ClusterLoad;
 import dev.skipline.worker.read.ReadProtocol.NodeLoad;
 import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -16,6 +17,11 @@ final class LoadMonitor implements Admission.LoadSource {
 
   /** The means are moving averages of the busy shares. */
   private record Summary(ClusterLoad load, double meanCpuShare, double meanDiskShare, long nanos) {}
+
+  /** A large cluster is probed in parts, oldest report first, since every broker does this. */
+  private static final int MIN_PROBE_COUNT = 32;
+
+  private static final int REFRESHES_PER_PASS = 10;
 
   private final Supplier<Collection<RoutedNode>> nodes;
   private volatile Summary summary;
@@ -90,10 +96,14 @@ final class LoadMonitor implements Admission.LoadSource {
       return;
     }
     refreshNanos = nowNanos;
-    for (RoutedNode node : nodes.get()) {
-      if (node.isReachable() && node.getLoadAgeNanos(nowNanos) > MAX_REPORT_AGE_NANOS) {
-        node.sendProbe();
-      }
-    }
+    Collection<RoutedNode> members = nodes.get();
+    // The ages change while replies arrive, so they are read once.
+    members.stream()
+        .filter(RoutedNode::isReachable)
+        .map(node -> Map.entry(node, node.getLoadAgeNanos(nowNanos)))
+        .filter(entry -> entry.getValue() > MAX_REPORT_AGE_NANOS)
+        .sorted(Map.Entry.<RoutedNode, Long>comparingByValue().reversed())
+        .limit(Math.max(MIN_PROBE_COUNT, members.size() / REFRESHES_PER_PASS))
+        .forEach(entry -> entry.getKey().sendProbe());
   }
 }

@@ -22,6 +22,11 @@ public final class ReplicaChooser {
   /** A large task loses more by a page cache miss than by a request; see journal/routing.md. */
   private static final double LARGE_TASK_ROWS = 200_000;
 
+  /** Rows that are cheaper to scan read fewer bytes, and count for less. */
+  private static final double TYPICAL_NANOS_PER_ROW = 5;
+
+  private static final double MIN_ROW_WEIGHT = 0.4;
+
   static final double LARGE_AWAY_FROM_HOME_FACTOR = 1.5;
   private static final double LARGE_NEW_NODE_FACTOR = 1.2;
 
@@ -36,6 +41,9 @@ public final class ReplicaChooser {
    * task saves more than one, so all stay at home once the disks are half busy.
    */
   private static final double MISS_REQUEST_COUNT = 2;
+
+  /** With more, the saving is under a tenth of the scan, which is then faster on more nodes. */
+  private static final double MAX_ROWS_PER_SAVED_REQUEST = 10 * LARGE_TASK_ROWS;
 
   private static final double AVOIDED_NODE_FACTOR = 1e4;
 
@@ -101,6 +109,13 @@ public final class ReplicaChooser {
     this.avoidedNodeIds = avoidedNodeIds;
   }
 
+  /** Returns the row count by which to route a task. {@code nanosPerRow} is 0 if unknown. */
+  public static long weighRows(long rowCount, double nanosPerRow) {
+    return nanosPerRow == 0
+        ? rowCount
+        : (long) (rowCount * Math.clamp(nanosPerRow / TYPICAL_NANOS_PER_ROW, MIN_ROW_WEIGHT, 1));
+  }
+
   /**
    * Plans a small set of nodes that holds the files of all small {@code tasks}, by greedy weighted
    * set cover. {@link #chooseReplica} then prefers them as it does nodes that already have a task.
@@ -131,12 +146,18 @@ public final class ReplicaChooser {
       addToCover(best);
     }
     usesCover = isCoverCheaper(smallTasks);
+    candidates.values().forEach(candidate -> candidate.isPlanned &= usesCover);
   }
 
-  /** Compares the requests that the cover saves with the page cache misses that it risks. */
+  /**
+   * Compares the requests that the cover saves with the page cache misses that it risks, and with
+   * the work that it concentrates.
+   */
   private boolean isCoverCheaper(List<SmallTask> smallTasks) {
     double movedWeight = 0;
+    long rowCount = 0;
     for (SmallTask task : smallTasks) {
+      rowCount += task.rowCount;
       Candidate home = findHome(task.file);
       if (home != null) {
         home.isHome = true;
@@ -149,7 +170,8 @@ public final class ReplicaChooser {
       savedCount += (candidate.isHome ? 1 : 0) - (candidate.isPlanned ? 1 : 0);
       utilizationSum += candidate.diskUtilization;
     }
-    return savedCount > MISS_REQUEST_COUNT * movedWeight * utilizationSum / candidates.size();
+    return savedCount > MISS_REQUEST_COUNT * movedWeight * utilizationSum / candidates.size()
+        && savedCount * MAX_ROWS_PER_SAVED_REQUEST >= rowCount;
   }
 
   private @Nullable Candidate findHome(StoredFile file) {

@@ -149,6 +149,15 @@ class ReplicaChooserTest {
   }
 
   @Test
+  void cheapTasksFollowTheCoverUnlessTheyAreMany() {
+    taskRowCount = ReplicaChooser.weighRows(370_000, 2);
+    assertThat(routeQueries(300, 40, true).nodesPerQuery).isLessThan(12);
+    assertThat(routeQueries(400, 300, true).nodesPerQuery).isGreaterThan(28);
+    taskRowCount = ReplicaChooser.weighRows(370_000, 20);
+    assertThat(routeQueries(300, 40, true).nodesPerQuery).isGreaterThan(20);
+  }
+
+  @Test
   void coverSavesRequestsWithoutHotSpot() {
     for (int[] counts : new int[][] {{300, 8}, {300, 25}, {300, 100}, {25, 25}}) {
       Result greedy = routeQueries(counts[0], counts[1], false);
