@@ -84,7 +84,7 @@ record IndexSelector(
 
   /** Returns at most one candidate per key, the greatest saving per byte first. */
   List<Candidate> selectIndexes(List<TemplateUsage> usages) {
-    List<LookupDemand> demands =
+    List<LookupDemand> frequent =
         usages.stream()
             .filter(usage -> usage.template() instanceof LookupTemplate)
             .collect(Collectors.groupingBy(usage -> ((LookupTemplate) usage.template()).key()))
@@ -94,9 +94,16 @@ record IndexSelector(
             .filter(demand ->
                 !demand.isBanned()
                     && demand.countQueries() >= MIN_QUERY_COUNT
-                    && demand.sumLoggedNanos() >= appraiser.thresholdNanos()
-                    && hasRareValues(demand.locator.key()))
+                    && demand.sumLoggedNanos() >= appraiser.thresholdNanos())
             .toList();
+    if (frequent.isEmpty()) {
+      return List.of();
+    }
+    // A sample waits for the slowest of many nodes, so one request has all keys.
+    RowSample keys =
+        sampler.apply(frequent.stream().<Expression>map(demand -> demand.locator.key()).toList());
+    List<LookupDemand> demands =
+        frequent.stream().filter(demand -> hasRareValues(keys, demand.locator.key())).toList();
     Map<LookupDemand, List<Step>> widenings = new LinkedHashMap<>();
     demands.forEach(demand -> widenings.put(demand, listWidenings(demand)));
     double byteNanos = computeBytePrice(widenings);
@@ -110,8 +117,7 @@ record IndexSelector(
         .toList();
   }
 
-  private boolean hasRareValues(Expression key) {
-    RowSample sample = sampler.apply(List.of(key));
+  private static boolean hasRareValues(RowSample sample, Expression key) {
     return sample.hasValues(key) && sample.estimateMedianFrequency(key) <= MAX_KEY_FREQUENCY;
   }
 
@@ -208,8 +214,8 @@ record IndexSelector(
   }
 
   /**
-   * Chooses among more days of an index, a first or wider index, and a locator for the days that a
-   * wide one lacks.
+   * Chooses among more days of an index, a first or wider index, and for the days that a wide one
+   * lacks, a locator or an index for their costliest template.
    */
   private @Nullable Candidate selectCandidate(
       LookupDemand demand, List<Step> widenings, double byteNanos) {
@@ -220,8 +226,15 @@ record IndexSelector(
             .reduce(demand.findWidestIndex().template(), (_, wider) -> wider);
     List<LookupDemand.Index> options = new ArrayList<>(demand.indexes);
     options.removeIf(index -> index.learned() == null);
-    for (LookupTemplate template :
-        options.isEmpty() ? List.of(widened) : List.of(widened, demand.locator)) {
+    List<LookupTemplate> templates = new ArrayList<>(List.of(widened));
+    if (!options.isEmpty()) {
+      templates.add(demand.locator);
+      demand.listTemplates().stream()
+          .filter(demand.findWidestIndex().template()::coversTemplate)
+          .limit(1)
+          .forEach(templates::add);
+    }
+    for (LookupTemplate template : templates) {
       if (options.stream().noneMatch(index -> index.template().equals(template))) {
         options.add(new LookupDemand.Index(template, null));
       }
@@ -261,10 +274,10 @@ record IndexSelector(
   }
 
   /**
-   * Returns the other learned indexes that have the key and columns of an automatic {@code
-   * learned}.
+   * Returns the wider learned indexes that are to cover all days of an automatic {@code learned}.
+   * One with fewer days replaces none of them, since a keyed grouping reads only one index.
    */
-  static List<LearnedProjection> listWiderIndexes(Table table, LearnedProjection learned) {
+  static List<LearnedProjection> listSuccessors(Table table, LearnedProjection learned) {
     if (!(learned.projection() instanceof Projection.Index index)
         || learned.mode() != LearnedProjection.Mode.AUTOMATIC) {
       return List.of();
@@ -273,6 +286,7 @@ record IndexSelector(
     return table.learnedProjections().stream()
         .filter(other ->
             !other.isBanned()
+                && other.dayCount() >= learned.dayCount()
                 && other.projection() instanceof Projection.Index otherIndex
                 && otherIndex.includedColumnIds().size() > index.includedColumnIds().size()
                 && LookupTemplate.of(table.schema(), otherIndex).coversTemplate(template))
@@ -282,9 +296,7 @@ record IndexSelector(
   /** Whether a wider index has the days of {@code learned}, which can then be dropped. */
   static boolean isSuperseded(Table table, LearnedProjection learned) {
     Set<Integer> days = table.getParts(learned.id()).getPartsByDay().keySet();
-    return listWiderIndexes(table, learned).stream()
-        .anyMatch(wider ->
-            wider.dayCount() >= learned.dayCount()
-                && table.getParts(wider.id()).getPartsByDay().keySet().containsAll(days));
+    return listSuccessors(table, learned).stream()
+        .anyMatch(wider -> table.getParts(wider.id()).getPartsByDay().keySet().containsAll(days));
   }
 }
