@@ -58,6 +58,8 @@ one request for each 2M rows. And rows count by their measured cost, down to 40%
 | Load probes while statements wait | Every node without a recent reply, five times a second from each broker | At most 32, or a tenth of the nodes, every 100 ms |
 | A node that was silent for 200 ms, as in a garbage collection | All its requests were repeated, however old | A request waits for a third of its age, up to 2 s |
 
+A write that found a relay while its peer was only paused kept it for two minutes, which doubled that traffic. A late answer to the direct ping now ends it.
+
 The leader lost its term to one collection of 270 ms. G1's default target of 200 ms equals the shortest election timeout, so catalog members now ask for 40 ms. That was not measured.
 
 ## Wake-ups

@@ -195,17 +195,16 @@ public final class RelayRouter {
 
   /**
    * Pings {@code target} directly and, unless it answers promptly, through some of {@code relays}.
-   * Later calls take the route that answered first. Returns false if none did.
+   * Later calls take the route that answered first, or the direct one as soon as it answers.
+   * Returns false if none did.
    */
   public boolean findRoute(
       NodeAddress target, TrafficClass trafficClass, Collection<NodeAddress> relays) {
     RpcMethod<Empty, Empty> ping = RpcMethod.PING.withTrafficClass(trafficClass);
     CompletableFuture<@Nullable NodeAddress> firstHop = new CompletableFuture<>();
     List<CompletableFuture<?>> probes = new ArrayList<>();
-    probes.add(
-        client
-            .call(target, ping, Empty.INSTANCE, PROBE_TIMEOUT)
-            .thenRun(() -> firstHop.complete(target)));
+    CompletableFuture<Empty> directPing = client.call(target, ping, Empty.INSTANCE, PROBE_TIMEOUT);
+    probes.add(directPing.thenRun(() -> firstHop.complete(target)));
     List<NodeAddress> sample = sampleRelays(relays, target);
     int firstCount = Math.min(sample.size(), FIRST_PROBED_RELAYS);
     for (List<NodeAddress> round :
@@ -229,6 +228,8 @@ public final class RelayRouter {
     } else if (relaysByTarget.asMap().put(target, hop) == null) {
       LOGGER.warn("Node {} does not answer directly; writes reach it through {}", target, hop);
     }
+    // A peer that was only paused or busy would otherwise be relayed for the relay's lifetime.
+    var _ = directPing.thenRun(() -> relaysByTarget.invalidate(target));
     return hop != null;
   }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -142,6 +143,33 @@ class RpcTest {
       Thread.sleep(1000);
       long pingCount = (proxy.getWriteCount() - firstWriteCount) / 2L;
       assertThat(pingCount).isLessThanOrEqualTo(1 + stopwatch.elapsed().toMillis() / 250);
+    }
+  }
+
+  @Test
+  void returnsToTheDirectRouteWhenItsPingIsAnsweredLate() throws Exception {
+    server.register(ECHO, CompletableFuture::completedFuture);
+    AtomicInteger relayedCount = new AtomicInteger();
+    try (RpcServer relay = new RpcServer(new ClusterSecret(SECRET));
+        PausableProxy proxy = new PausableProxy(address.port())) {
+      relay.registerBlocking(
+          new RpcMethod<>("relay", RelayRouter.RelayRequest.class, ByteBuffer.class),
+          request -> {
+            relayedCount.incrementAndGet();
+            return request.payload();
+          });
+      NodeAddress relayAddress = new NodeAddress("127.0.0.1", relay.listen("127.0.0.1", 0));
+      NodeAddress target = proxy.getAddress();
+      client.callBlocking(target, RpcMethod.PING, Empty.INSTANCE, TIMEOUT);
+      client.callBlocking(relayAddress, RpcMethod.PING, Empty.INSTANCE, TIMEOUT);
+      proxy.pauseTraffic();
+      RelayRouter router = client.getRelayRouter();
+      assertThat(router.findRoute(target, TrafficClass.QUERY, List.of(relayAddress))).isTrue();
+      proxy.resumeTraffic();
+      client.callBlocking(target, RpcMethod.PING, Empty.INSTANCE, TIMEOUT);
+
+      assertThat(router.callBlocking(target, ECHO, new byte[] {7}, TIMEOUT)).containsExactly(7);
+      assertThat(relayedCount).hasValue(1);
     }
   }
 

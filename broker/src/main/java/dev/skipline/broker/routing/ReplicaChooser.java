@@ -122,7 +122,10 @@ public final class ReplicaChooser {
    */
   public <T> void planCover(
       List<T> tasks, Function<T, StoredFile> getFile, ToLongFunction<T> getRowCount) {
-    if (tasks.size() < 2) {
+    long smallRowCount =
+        tasks.stream().mapToLong(getRowCount).filter(count -> count < LARGE_TASK_ROWS).sum();
+    double minSavedCount = smallRowCount / MAX_ROWS_PER_SAVED_REQUEST;
+    if (tasks.size() < 2 || minSavedCount > router.getNodeCount()) {
       return;
     }
     List<Candidate> largeTaskHomes = new ArrayList<>();
@@ -145,19 +148,14 @@ public final class ReplicaChooser {
     for (Candidate best = findBestCover(); best != null; best = findBestCover()) {
       addToCover(best);
     }
-    usesCover = isCoverCheaper(smallTasks);
+    usesCover = isCoverCheaper(smallTasks, minSavedCount);
     candidates.values().forEach(candidate -> candidate.isPlanned &= usesCover);
   }
 
-  /**
-   * Compares the requests that the cover saves with the page cache misses that it risks, and with
-   * the work that it concentrates.
-   */
-  private boolean isCoverCheaper(List<SmallTask> smallTasks) {
+  /** Compares the requests that the cover saves with the page cache misses that it risks. */
+  private boolean isCoverCheaper(List<SmallTask> smallTasks, double minSavedCount) {
     double movedWeight = 0;
-    long rowCount = 0;
     for (SmallTask task : smallTasks) {
-      rowCount += task.rowCount;
       Candidate home = findHome(task.file);
       if (home != null) {
         home.isHome = true;
@@ -171,7 +169,7 @@ public final class ReplicaChooser {
       utilizationSum += candidate.diskUtilization;
     }
     return savedCount > MISS_REQUEST_COUNT * movedWeight * utilizationSum / candidates.size()
-        && savedCount * MAX_ROWS_PER_SAVED_REQUEST >= rowCount;
+        && savedCount >= minSavedCount;
   }
 
   private @Nullable Candidate findHome(StoredFile file) {
