@@ -7,6 +7,7 @@ import dev.skipline.worker.read.ReadProtocol.NodeLoad;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -20,6 +21,11 @@ final class LoadMonitor implements Admission.LoadSource {
   private static final long MAX_OVERLOAD_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private record Summary(ClusterLoad load, long nanos) {}
+
+  /** A large cluster is probed in parts, oldest report first, since every broker does this. */
+  private static final int MIN_PROBE_COUNT = 32;
+
+  private static final int REFRESHES_PER_PASS = 10;
 
   private final Supplier<Collection<RoutedNode>> nodes;
   private volatile Summary summary;
@@ -78,10 +84,14 @@ final class LoadMonitor implements Admission.LoadSource {
       return;
     }
     refreshNanos = nowNanos;
-    for (RoutedNode node : nodes.get()) {
-      if (node.isReachable() && node.getLoadAgeNanos(nowNanos) > MAX_REPORT_AGE_NANOS) {
-        node.sendProbe();
-      }
-    }
+    Collection<RoutedNode> members = nodes.get();
+    // The ages change while replies arrive, so they are read once.
+    members.stream()
+        .filter(RoutedNode::isReachable)
+        .map(node -> Map.entry(node, node.getLoadAgeNanos(nowNanos)))
+        .filter(entry -> entry.getValue() > MAX_REPORT_AGE_NANOS)
+        .sorted(Map.Entry.<RoutedNode, Long>comparingByValue().reversed())
+        .limit(Math.max(MIN_PROBE_COUNT, members.size() / REFRESHES_PER_PASS))
+        .forEach(entry -> entry.getKey().sendProbe());
   }
 }
