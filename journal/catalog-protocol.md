@@ -14,7 +14,7 @@ Reading the code, after the random fault tests had passed, gave these reproducib
 | Two members discarded their logs after an election on full disks | Ratis's `AtomicFileOutputStream.close` renames the file even after a failed write. |
 
 The markers were a second replicated log with neither ballots nor reconfiguration. The fix gives them both;
-docs/catalog-protocol.md has the result.
+docs/internals/catalog-protocol.md has the result.
 
 ## Options
 

@@ -15,7 +15,7 @@ No behavior and no byte on the wire or on disk was to change.
 
 ## Packages
 
-The two packages became twelve; [architecture](../docs/architecture.md#modules) lists them. A script attributed the sources
+The two packages became twelve; [architecture](../docs/internals/architecture.md#modules) lists them. A script attributed the sources
 with javac's tree API, and made public only the members that another of the new packages refers to. Public fields became getters.
 
 | Cycle | Chosen | Rejected |

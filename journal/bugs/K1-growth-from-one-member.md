@@ -38,4 +38,4 @@ The operator of `CatalogSimulation` now updates a single member's option before 
 **Cost.** Growing from one member takes one restart of it. A single member whose option lists others waits for every holder at a restart.
 
 **Remaining.** An option that is rolled back with the disk is no evidence. An old disk of several members beside emptied or old removed ones is more than one catalog disk fault,
-and relies on the markers. Both are in the limits of docs/catalog-protocol.md.
+and relies on the markers. Both are in the limits of docs/internals/catalog-protocol.md.

@@ -7,7 +7,7 @@ that many tasks per node, so one join whose tasks ran for minutes held every per
 service, never saw the tasks that waited, and no timer covered the wait.
 
 **Fix.** `FragmentQueue` has the earlier number of regular slots, which groups share by weight, and half as many preemptible ones.
-docs/exchange.md has the rules. A task reads only sealed outputs, so it can start again from nothing: preemption cancels the attempt and
+docs/internals/exchange.md has the rules. A task reads only sealed outputs, so it can start again from nothing: preemption cancels the attempt and
 frees its memory. For the same reason no task ever waits for another that needs a slot.
 
 | Option | Verdict |

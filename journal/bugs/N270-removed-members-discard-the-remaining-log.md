@@ -12,6 +12,6 @@ The others join once it leads. Changing `LOG_ORDER` was rejected: a lagging memb
 **Tests.** `RecoveryStepTest.removedMembersDoNotReplaceTheLogOfTheRemainingMember`, seen failing.
 `CatalogMemberTest.singleMemberKeepsItsLogWhenRemovedMembersRestart` uses real processes, and was run only with the fix.
 
-**Cost.** One more recovery rule. It does not apply if no removed member's log has the change; see the limits in docs/catalog-protocol.md.
+**Cost.** One more recovery rule. It does not apply if no removed member's log has the change; see the limits in docs/internals/catalog-protocol.md.
 
 **Later.** This rule lost data, and [K1](K1-removed-member-elects-old-disk.md) replaced it.

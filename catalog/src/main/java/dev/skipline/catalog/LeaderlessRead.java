@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * A linearizable read that needs no leader, and can only find that the caller's state is current. A
  * majority stores each committed entry, so if the logs of a majority end with that state, no later
- * entry had been committed when the read began. See docs/catalog-protocol.md.
+ * entry had been committed when the read began. See docs/internals/catalog-protocol.md.
  */
 final class LeaderlessRead implements AutoCloseable {
   static final int FEATURE_LEVEL = 5;

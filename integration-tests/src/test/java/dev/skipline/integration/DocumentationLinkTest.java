@@ -21,7 +21,7 @@ class DocumentationLinkTest {
   void packagedPagesLinkOnlyToPackagedPagesAndTheirHeadings() throws IOException {
     List<Path> pages =
         new ArrayList<>(List.of(ROOT.resolve("README.md"), ROOT.resolve("CHANGELOG.md")));
-    try (Stream<Path> files = Files.list(ROOT.resolve("docs"))) {
+    try (Stream<Path> files = Files.walk(ROOT.resolve("docs"))) {
       files.forEach(pages::add);
     }
     List<String> deadLinks = new ArrayList<>();

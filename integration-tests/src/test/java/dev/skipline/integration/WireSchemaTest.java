@@ -62,7 +62,7 @@ class WireSchemaTest {
     SetMultimap<String, String> pinnedLines = readPinnedLines();
 
     assertThat(Sets.difference(Set.copyOf(pinnedLines.values()), Set.copyOf(linesByFile.values())))
-        .as("changed or removed members; see docs/development.md#messages")
+        .as("changed or removed members; see docs/internals/development.md#messages")
         .isEmpty();
     if (Boolean.getBoolean("skipline.pinSchema")) {
       for (String fileName : Sets.difference(pinnedLines.keySet(), linesByFile.keySet())) {

@@ -21,7 +21,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What a member that has restarted, or has no leader, does next; see docs/catalog-protocol.md. */
+/**
+ * What a member that has restarted, or has no leader, does next; see
+ * docs/internals/catalog-protocol.md.
+ */
 public sealed interface RecoveryStep {
   record Wait() implements RecoveryStep {}
 

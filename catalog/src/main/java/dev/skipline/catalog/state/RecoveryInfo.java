@@ -4,7 +4,7 @@ import dev.skipline.rpc.NodeAddress;
 import java.util.List;
 
 /**
- * What a recovery from the commit markers needs; docs/catalog-protocol.md has the rules.
+ * What a recovery from the commit markers needs; docs/internals/catalog-protocol.md has the rules.
  *
  * @param position the position of the last change to this record
  * @param restoreIds the incarnation that each restore began, oldest first

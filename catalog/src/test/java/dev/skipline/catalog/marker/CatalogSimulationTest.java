@@ -11,7 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Checks the invariants of docs/catalog-protocol.md. Set skipline.seedCount for a longer run. */
+/**
+ * Checks the invariants of docs/internals/catalog-protocol.md. Set skipline.seedCount for a longer
+ * run.
+ */
 class CatalogSimulationTest {
   static final int SEED_COUNT = Integer.getInteger("skipline.seedCount", 40);
   private static final int MAX_SEEDS_PER_OLD_RULE = 2000;

@@ -1,6 +1,6 @@
 package dev.skipline.catalog.marker;
 
-/** The disk faults of a run: the assumptions of docs/catalog-protocol.md. */
+/** The disk faults of a run: the assumptions of docs/internals/catalog-protocol.md. */
 enum FaultProfile {
   NO_DISK,
   /** Any storage disks are emptied or rolled back, at any time. */
