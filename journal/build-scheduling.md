@@ -14,7 +14,8 @@ as 2 CPU s a node took 45 to 170 s. The leader's log and the machines' samples s
 | Build threads used 1% of the machines for half a minute while three or four steps ran. | Each step was in its last tasks: a merge of large distinct sets, or a node that lost half of its CPU to the host. Tasks were bound to nodes in advance. | Up to ten steps share `NodeSlots`, granted by priority to whichever replica is free. `TaskHedger` repeats overdue tasks. Indexes have steps of their own. |
 | The advisor paused for up to 49 s. | Each sample waited behind builds on up to 128 nodes, once per key. | Samples do not queue behind builds, are hedged, and have all keys at once. |
 
-The election itself followed garbage collections of 250 ms on the leader.
+The election itself followed garbage collections of 250 ms on the leader. By count, one step of a narrow index kept a million samples of 80 bytes there. An index now
+takes a quarter of the samples per row, and half of the rows per step. The pauses were not measured again.
 
 ## Measured
 
@@ -28,11 +29,17 @@ a fourth core with 14 busy loops. Runs before the JIT compiler had settled are l
 
 That build is one or two steps, so it shows only the slots and the hedging, together. The order and the pings need hundreds of nodes, and were not measured here.
 
-On 30 nodes of 4 cores with 1.9 billion rows, in one run of the blend at 300 queries/s from nothing learned, the subscriber's index was chosen after 64 s. It had all 43 days
+On 30 nodes of 4 cores with 1.9 billion rows, in one run of the blend at 300 queries/s from nothing learned, the subscriber's index was chosen after 49 s. It had all 43 days
 when the run ended 200 s later, across an election. In the run before these changes, only 16 days were chosen in eight minutes. Other changes were in that run too.
 
 The selection changed with it. An index may displace other projections, where it had to fit the free space. The days beyond a wide index can get a narrow one, and a keyed
 grouping logs the days that its index lacks.
+
+## The cost of an index row
+
+It was not lowered. Warm, on one node with 16M rows, the subscriber's index took 181 to 218 ns a row with two included columns, and 435 to 480 with ten.
+A row of the first is 48 decoded bytes, which two sorts, two gathers and the coding move about twelve times. At 10 GB/s a core, that is 60 ns. The profile has sorting at 27%,
+gathering at 22%, encoding at 20% and packing at 12%. The whole index thus costs 400 CPU s for 1.9 billion rows, once. Six minutes into the 30-node run, rollups took three quarters of the build threads.
 
 ## Not built
 

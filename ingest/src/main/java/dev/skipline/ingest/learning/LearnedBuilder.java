@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 final class LearnedBuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(LearnedBuilder.class);
 
-  /** One commit costs each storage node about this much CPU time. */
+  /** One commit costs each storage node about this much CPU time, or half of it for indexes. */
   private static final double STEP_NANOS_PER_NODE = 2e9;
 
   /**
@@ -275,7 +275,7 @@ final class LearnedBuilder {
         }
         if (failures.getIfPresent(task.target()) == null) {
           cpuNanos += task.cpuNanos();
-          if (cpuNanos > maxNanos && !step.isEmpty()) {
+          if (cpuNanos > (isIndex.test(task) ? maxNanos / 2 : maxNanos) && !step.isEmpty()) {
             return new Backlog(step, stepPriority);
           }
           step.add(task);

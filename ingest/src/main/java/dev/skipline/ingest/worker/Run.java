@@ -27,6 +27,12 @@ final class Run {
   private static final int MIN_ROW_WEIGHT = 64;
 
   private static final int SAMPLE_WEIGHT = 128 << 10;
+
+  /**
+   * Hashes divide an index, so its samples only weigh the buckets. The coordinator holds them all.
+   */
+  private static final int INDEX_SAMPLE_WEIGHT = 512 << 10;
+
   private static final int MIN_SAMPLE_COUNT = 32;
 
   /** Rows whose key columns agree in this many bytes are divided as if they were equal. */
@@ -41,6 +47,7 @@ final class Run {
   private final long id;
   private final int rowCount;
   private final int minRowWeight;
+  private final int sampleWeight;
   private final CheckedRange file;
   private final long[] columnOffsets;
   private final RunColumn slots;
@@ -62,6 +69,7 @@ final class Run {
     minRowWeight =
         Math.max(
             MIN_ROW_WEIGHT, layout.rollup() == null ? 0 : columnOffsets.length * Long.BYTES / 2);
+    sampleWeight = layout.isIndex() ? INDEX_SAMPLE_WEIGHT : SAMPLE_WEIGHT;
     keys = layout.listRunKeys();
     largeColumns =
         LongStream.of(columnOffsets)
@@ -121,7 +129,7 @@ final class Run {
    */
   List<Sample> takeSamples() {
     long weight = Math.max(file.getByteCount(), (long) rowCount * minRowWeight);
-    int count = (int) Math.min(rowCount, Math.max(MIN_SAMPLE_COUNT, weight / SAMPLE_WEIGHT));
+    int count = (int) Math.min(rowCount, Math.max(MIN_SAMPLE_COUNT, weight / sampleWeight));
     int start = ThreadLocalRandom.current().nextInt(rowCount);
     LongUnaryOperator sumTextBytes = end -> countLargeTextBefore((int) (end * rowCount / count));
     long evenWeight = (weight - sumTextBytes.applyAsLong(count)) / count;
