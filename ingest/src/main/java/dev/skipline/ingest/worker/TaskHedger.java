@@ -23,10 +23,14 @@ public final class TaskHedger {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int MEDIAN_FACTOR = 3;
 
+  /** If all nodes slow down, one task in this many is repeated at most. */
+  private static final int TASKS_PER_HEDGE = 5;
+
   /** The tasks of one kind whose weights are within a factor of four. */
   private static final class Peers {
     private final LongArrayList durationNanos = new LongArrayList();
     private int startedCount;
+    private int hedgedCount;
 
     synchronized void recordStart() {
       startedCount++;
@@ -36,9 +40,14 @@ public final class TaskHedger {
       durationNanos.add(nanos);
     }
 
-    synchronized boolean isOverdue(long nanos) {
-      return 2 * durationNanos.size() >= startedCount
-          && nanos > MEDIAN_FACTOR * Quantiles.median().compute(durationNanos);
+    /** Returns whether to repeat a task that has run for {@code nanos}, and counts it if so. */
+    synchronized boolean admitHedge(long nanos) {
+      boolean isAdmitted =
+          2 * durationNanos.size() >= startedCount
+              && TASKS_PER_HEDGE * hedgedCount < startedCount
+              && nanos > MEDIAN_FACTOR * Quantiles.median().compute(durationNanos);
+      hedgedCount += isAdmitted ? 1 : 0;
+      return isAdmitted;
     }
   }
 
@@ -60,7 +69,7 @@ public final class TaskHedger {
     CompletableFuture<R> result =
         CompletableFuture.supplyAsync(primary, Thread::startVirtualThread);
     boolean isDone = awaitInterval(result);
-    while (!isDone && !peers.isOverdue(System.nanoTime() - startNanos)) {
+    while (!isDone && !peers.admitHedge(System.nanoTime() - startNanos)) {
       isDone = awaitInterval(result);
     }
     Cancellation cancellation = new Cancellation();
