@@ -29,6 +29,9 @@ final class CpuPolicy {
 
   static final long AGING_HALF_LIFE_NANOS = 3_000_000_000L;
 
+  /** Bounds the age that counts, or a statement of minutes would block far smaller ones. */
+  static final long MAX_AGE_NANOS = 3 * AGING_HALF_LIFE_NANOS;
+
   /** A long statement that has waited this long is not interactive, and moves to an aging level. */
   static final long MAX_INTERACTIVE_WAIT_NANOS = 1_500_000_000;
 
@@ -52,6 +55,9 @@ final class CpuPolicy {
 
   /** The time constant of the reported load. */
   static final double LOAD_AVERAGE_NANOS = 200e6;
+
+  /** The time constant of the rate at which a backlog is served. */
+  static final double SERVICE_RATE_AVERAGE_NANOS = 1.5e9;
 
   /** The sampling thread stops after this time without work. */
   static final long IDLE_NANOS = 2_000_000_000;
