@@ -103,7 +103,7 @@ public final class SettledGroupsCache implements MemoryHolder, AutoCloseable {
         new MemoryBudget(
             "settled groups cache", nodePool.getLimitBytes() / POOL_SHARE_DIVISOR, nodePool);
     memory.setHolder(this);
-    ErasableCaches.registerCache(this, cache -> cache.evictEntries(Long.MAX_VALUE));
+    ErasableCaches.registerCache(this, SettledGroupsCache::clearEntries);
   }
 
   /**
@@ -152,6 +152,16 @@ public final class SettledGroupsCache implements MemoryHolder, AutoCloseable {
     }
   }
 
+  /** Also empties the entries in use, whose tasks then scan the remaining ranges. */
+  private synchronized void clearEntries() {
+    for (Entry entry : entries.values()) {
+      entry.isFull = true;
+      entry.partialsByRange.clear();
+      memory.releaseBytes(entry.chargedBytes);
+    }
+    entries.clear();
+  }
+
   @Override
   public boolean isIdle() {
     return true;
@@ -164,6 +174,6 @@ public final class SettledGroupsCache implements MemoryHolder, AutoCloseable {
 
   @Override
   public void close() {
-    evictEntries(Long.MAX_VALUE);
+    clearEntries();
   }
 }
