@@ -13,6 +13,7 @@ import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.join.SharedArrays;
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskMemory;
@@ -127,6 +128,7 @@ public final class ResultCache {
             .executor(Runnable::run)
             .weigher(ResultCache::weighEntry)
             .buildAsync();
+    ErasableCaches.registerCache(entries, cache -> cache.synchronous().invalidateAll());
   }
 
   private static int weighEntry(Key key, Outcome outcome) {

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,20 @@ final class QueryHistory {
     running.remove(statement);
   }
 
+  BooleanSupplier watchRunning() {
+    List<RunningStatement> statements = List.copyOf(running);
+    return () -> statements.stream().noneMatch(running::contains);
+  }
+
+  void redactRecords() {
+    for (int index = 0; index < CAPACITY; index++) {
+      finished.updateAndGet(index, record -> record == null ? null : record.redactValues());
+    }
+  }
+
   Stream<QueryRecord> streamRunning() {
     return running.stream()
+        .filter(statement -> !statement.isFinished())
         .map(statement -> statement.createRecord(null, List.of()).abbreviate(MAX_TEXT_LENGTH));
   }
 

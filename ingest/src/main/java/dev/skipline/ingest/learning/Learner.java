@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,18 +40,33 @@ public final class Learner implements AutoCloseable {
   private final QueryContext context =
       new QueryContext(false, false, new MemoryBudget("learning", 0, null));
   private final List<Thread> threads;
+  private final Supplier<Advisor> createAdvisor;
   private volatile boolean isClosed;
+
+  // Guarded by this.
+  private Advisor advisor;
 
   /** Starts the learner of one leadership term. */
   public Learner(RpcClient client, CatalogClient catalog) {
     this.catalog = catalog;
     Benefits benefits = new Benefits(log);
-    Advisor advisor = new Advisor(catalog, new TableSampler(client), log, benefits);
+    createAdvisor = () -> new Advisor(catalog, new TableSampler(client), log, benefits);
+    advisor = createAdvisor.get();
     LearnedBuilder builder = new LearnedBuilder(catalog, client, context, benefits, log);
     threads =
         List.of(
-            startLoop("learning-advisor", benefits::applyDecay, advisor::adviseTable),
+            startLoop("learning-advisor", benefits::applyDecay, this::adviseTable),
             startLoop("learning-builder", _ -> {}, builder::startStep));
+  }
+
+  private synchronized boolean adviseTable(Table table) {
+    return advisor.adviseTable(table);
+  }
+
+  /** Discards the sampled rows and the templates with literals, once no search uses them. */
+  public synchronized void clearValues() {
+    log.removeLiterals();
+    advisor = createAdvisor.get();
   }
 
   public Empty addReport(WorkloadLog.Report report) {

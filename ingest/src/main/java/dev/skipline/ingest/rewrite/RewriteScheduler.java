@@ -26,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs compaction, retention and abandoned backfills on the catalog leader. It keeps no durable
- * state: the catalog's parts say what is left to do, and a commit whose inputs have changed fails.
+ * Runs compaction, retention, erasures and abandoned backfills on the catalog leader. It keeps no
+ * durable state: the catalog's parts say what is left to do, and a commit whose inputs have changed
+ * fails.
  */
 public final class RewriteScheduler implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RewriteScheduler.class);
@@ -50,7 +51,7 @@ public final class RewriteScheduler implements AutoCloseable {
   private volatile boolean isClosed;
 
   /** Starts the scheduler of one leadership term. It closes {@code catalog} when it is closed. */
-  public RewriteScheduler(RpcClient client, CatalogClient catalog) {
+  public RewriteScheduler(RpcClient client, CatalogClient catalog, Runnable clearLearner) {
     this.client = client;
     this.catalog = catalog;
     Compactor compactor = new Compactor(catalog, client, context);
@@ -63,6 +64,8 @@ public final class RewriteScheduler implements AutoCloseable {
             pollTables(
                 POLL_INTERVAL, table -> OutdatedRollups.replaceRollups(catalog, table.schema())));
     startLoop("backfill", () -> pollTables(BACKFILL_CHECK_INTERVAL, this::resumeBackfills));
+    ErasureTracker erasures = new ErasureTracker(catalog, client, clearLearner);
+    startLoop("erasure", () -> pollErasures(erasures));
   }
 
   private void startLoop(String name, Step step) {
@@ -77,6 +80,18 @@ public final class RewriteScheduler implements AutoCloseable {
                 Thread.currentThread().interrupt();
               }
             }));
+  }
+
+  private static void pollErasures(ErasureTracker erasures) throws InterruptedException {
+    try {
+      if (erasures.advanceErasures()) {
+        return;
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      FatalErrors.exitIfFatal(failure);
+      LOGGER.warn("A step of an erasure failed and will be retried: {}", failure.toString());
+    }
+    Thread.sleep(POLL_INTERVAL);
   }
 
   private void pollTables(Duration interval, Consumer<Table> action) throws InterruptedException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -48,6 +49,22 @@ public final class DurableFiles {
       moveFile(Files.write(temporary, content), target);
     } finally {
       Files.deleteIfExists(temporary);
+    }
+  }
+
+  /** Deletes {@code file} if it exists, and syncs its directory. */
+  public static void deleteFile(Path file) throws IOException {
+    if (Files.deleteIfExists(file)) {
+      syncPath(getParent(file));
+    }
+  }
+
+  /** Deletes what a crash in {@link #writeFile} has left. No such write may be running. */
+  public static void deleteTemporaryFiles(Path directory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, ".*.tmp")) {
+      for (Path file : files) {
+        deleteFile(file);
+      }
     }
   }
 
