@@ -11,12 +11,16 @@ import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.sort.RowSorter;
 import dev.skipline.planner.access.LookupPolicy;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.storage.part.Part;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -32,10 +36,17 @@ import org.jspecify.annotations.Nullable;
 final class HitLocator {
   private static final long MICROS_PER_HOUR = TimeUnit.HOURS.toMicros(1);
 
+  private static final int MIN_SLICE_HITS = 32;
+  private static final int SLICES_PER_SEGMENT = 2;
+
   private final List<Expression> columns;
   private final Batch hits;
   private final @Nullable LongVector times;
   private final long bucketWidth;
+
+  /** The first cluster column of the hits; null if the table has none. */
+  private final @Nullable Vector clusterKeys;
+
   private final Long2ObjectOpenHashMap<IntArrayList> rowsByLoad = new Long2ObjectOpenHashMap<>();
 
   /** {@code hits} has the columns of {@link #listColumns}. */
@@ -44,6 +55,11 @@ final class HitLocator {
     this.hits = hits;
     times = schema.timeColumnId() == null ? null : (LongVector) hits.getColumn(0);
     bucketWidth = columns.getFirst().type().kind() == TypeKind.DATE ? 1 : MICROS_PER_HOUR;
+    clusterKeys =
+        schema.clusterColumnIds().isEmpty()
+            ? null
+            : hits.getColumn(
+                schema.listLocatorColumnIds().indexOf(schema.clusterColumnIds().getFirst()));
     long[] loads = ((LongVector) hits.columns().getLast()).values();
     for (int row = 0; row < hits.rowCount(); row++) {
       rowsByLoad.computeIfAbsent(loads[row], _ -> new IntArrayList()).add(row);
@@ -69,7 +85,7 @@ final class HitLocator {
       List<Filter> filters = new ArrayList<>(List.of(otherRows));
       long hitCount = 0;
       for (IntArrayList rows : buckets) {
-        filters.add(createFilter(rows));
+        sliceHits(rows, read.part()).forEach(slice -> filters.add(createFilter(slice)));
         hitCount += rows.size();
       }
       reads.add(
@@ -107,7 +123,32 @@ final class HitLocator {
     return rowsByBucket.values();
   }
 
-  private Filter createFilter(IntArrayList rows) {
+  /**
+   * Divides {@code rows} into ranges of the cluster key. Pruning then leaves each segment of {@code
+   * part} only the hits near its own keys, so that no node receives them all.
+   */
+  private List<IntList> sliceHits(IntArrayList rows, Part part) {
+    Vector keys = clusterKeys;
+    int sliceCount =
+        Math.min(rows.size() / MIN_SLICE_HITS, SLICES_PER_SEGMENT * part.segments().size());
+    if (keys == null || sliceCount < 2) {
+      return List.of(rows);
+    }
+    int[] order =
+        RowSorter.sortRows(
+            new Batch(rows.size(), List.of(keys.selectRows(rows.elements(), rows.size()))),
+            List.of(new SortKey(0, false, false)));
+    Arrays.setAll(order, index -> rows.getInt(order[index]));
+    IntList sortedRows = IntArrayList.wrap(order);
+    int sliceSize = Math.ceilDiv(order.length, sliceCount);
+    List<IntList> slices = new ArrayList<>();
+    for (int start = 0; start < order.length; start += sliceSize) {
+      slices.add(sortedRows.subList(start, Math.min(order.length, start + sliceSize)));
+    }
+    return slices;
+  }
+
+  private Filter createFilter(IntList rows) {
     List<Filter> leaves = new ArrayList<>();
     for (int i = 0; i < columns.size() - 1; i++) {
       Vector values = hits.getColumn(i);

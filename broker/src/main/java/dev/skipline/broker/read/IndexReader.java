@@ -145,11 +145,7 @@ public final class IndexReader {
           markLookups(selectIndexReads(probe.index(), probe.filter()), probe.getKeys()));
     }
     indexReads.removeIf(read -> !days.contains(read.part().day()));
-    int hitLimit =
-        Math.clamp(
-            PartRead.sumRows(baseReads) / LookupPolicy.ROWS_PER_HIT,
-            LookupPolicy.MIN_HIT_LIMIT,
-            LookupPolicy.MAX_HIT_LIMIT);
+    int hitLimit = LookupPolicy.computeHitLimit(PartRead.sumRows(baseReads));
     Batch hits = collectLeadingHits(plan, indexReads, hitLimit);
     hits = hits != null ? hits : collectAllHits(indexReads, hitLimit);
     if (hits == null) {

@@ -147,7 +147,7 @@ public final class DistributedScan
     dispatcher =
         new Dispatcher<>(router, this, export ? EXPORT_REQUEST_COUNT : Integer.MAX_VALUE, context);
     dispatcher.addTasks(tasks);
-    filters = new SharedFilters(tasks, output);
+    filters = new SharedFilters(tasks, output, maxSourceCount);
     arrays = new ArraySender(filters.getArrays(), router.getFeatureLevel(), context.getMemory());
     requestMemory = new MemoryReservation(context.getMemory());
     if (!tasks.isEmpty()) {

@@ -17,10 +17,13 @@ import java.util.Map;
 
 /**
  * Maps the equal filters of one scan to one object, which a request then holds once. The predicates
- * that several segments need and the scan's output expressions are encoded once for all nodes.
- * Large arrays are replaced by their digests.
+ * that many nodes need and the scan's output expressions are encoded once for all nodes. Large
+ * arrays are replaced by their digests.
  */
 final class SharedFilters {
+  /** Every request carries the prefix, so a predicate of few tasks is encoded for each instead. */
+  private static final int MAX_UNUSED_COPIES = 4;
+
   private static final class Entry {
     final Filter filter;
     final int id;
@@ -44,12 +47,13 @@ final class SharedFilters {
   private final SharedArrays arrays = SharedArrays.createNamer();
   private final ScanOutput namedOutput;
 
-  SharedFilters(List<ScanTask> tasks, ScanOutput output) {
+  /** {@code maxNodeCount} is the most nodes that the tasks can go to. */
+  SharedFilters(List<ScanTask> tasks, ScanOutput output, int maxNodeCount) {
     tasks.forEach(task -> findEntry(task.filter()));
     namedOutput = output.mapExpressions(arrays::rewriteExpression);
     List<Filter> commonLeaves = new ArrayList<>();
     entries.forEach((key, entry) -> {
-      if (key instanceof Filter && entry.useCount > 1) {
+      if (key instanceof Filter && entry.useCount > Math.max(1, maxNodeCount / MAX_UNUSED_COPIES)) {
         commonLeaves.add(entry.filter);
       }
     });

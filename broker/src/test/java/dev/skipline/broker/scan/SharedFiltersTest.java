@@ -36,6 +36,24 @@ class SharedFiltersTest {
   }
 
   @Test
+  void prefixOmitsThePredicatesOfFewNodes() {
+    List<ScanTask> tasks =
+        IntStream.range(0, 600)
+            .mapToObj(segment -> {
+              long[] keys =
+                  LongStream.range(0, KEY_COUNT).map(key -> 1000 * key + segment / 6).toArray();
+              Filter filter = new Filter.InDomain(COLUMN, LongDomain.ofKeys(keys));
+              return new ScanTask(1, null, segment, new int[1], filter, 1, 0);
+            })
+            .toList();
+    ScanOutput output = new ScanOutput.Groups(List.of(), List.of(AggregateCall.COUNT_ROWS));
+    assertThat(new SharedFilters(tasks, output, 6).getPrefix().getByteCount())
+        .isGreaterThan(100 * KEY_COUNT);
+    assertThat(new SharedFilters(tasks, output, 30).getPrefix().getByteCount())
+        .isLessThan(KEY_COUNT);
+  }
+
+  @Test
   void requestHoldsEachKeyListAndJoinTableOnce() {
     Expression table =
         new Expression.Constant(
@@ -49,7 +67,7 @@ class SharedFiltersTest {
             .mapToObj(
                 segment -> new ScanTask(1, null, segment, new int[1], createFilter(segment), 1, 0))
             .toList();
-    SharedFilters filters = new SharedFilters(tasks, output);
+    SharedFilters filters = new SharedFilters(tasks, output, 3);
     Request request =
         new Request(
             tasks.stream().map(task -> filters.internFilter(task.filter())).toList(), output);

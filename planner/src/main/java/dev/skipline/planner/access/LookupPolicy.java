@@ -8,8 +8,15 @@ public final class LookupPolicy {
   /** A hit costs about one page, so more hits than base pages gain nothing. */
   public static final int ROWS_PER_HIT = 512;
 
-  public static final int MIN_HIT_LIMIT = 64;
-  public static final int MAX_HIT_LIMIT = 500_000;
+  /**
+   * Passing a hit through the broker costs as much as filtering this many rows; see
+   * journal/fan-out.md. That matters only beyond {@link #CHEAP_HIT_COUNT} hits.
+   */
+  private static final int FILTERED_ROWS_PER_HIT = 4096;
+
+  private static final int CHEAP_HIT_COUNT = 4096;
+  private static final int MIN_HIT_LIMIT = 64;
+  private static final int MAX_HIT_LIMIT = 500_000;
 
   /** Probing the membership filters of this many rows costs as much as scanning one. */
   static final int PROBED_ROWS_PER_COST = 20;
@@ -34,4 +41,14 @@ public final class LookupPolicy {
   public static final int MAX_HOT_KEY_ROWS = 1 << 15;
 
   private LookupPolicy() {}
+
+  /**
+   * Returns the most hits that are cheaper to locate than {@code baseRowCount} rows are to scan.
+   */
+  public static int computeHitLimit(long baseRowCount) {
+    return Math.clamp(
+        baseRowCount / ROWS_PER_HIT,
+        MIN_HIT_LIMIT,
+        Math.clamp(baseRowCount / FILTERED_ROWS_PER_HIT, CHEAP_HIT_COUNT, MAX_HIT_LIMIT));
+  }
 }
