@@ -40,6 +40,30 @@ The simulation in `ReplicaChooserTest`, 30 nodes. Each cell is nodes per query, 
 The simulation does not model the page cache. The last cell of its second row was a loss: 75M rows on 12 nodes take much longer, to save 18 requests. A cover must now also save
 one request for each 2M rows. And rows count by their measured cost, down to 40%, since the segments at a window's edge had 300,000 rows at 2 to 4 ns each.
 
+On the half slice, commit 4cc5233b had the first form of this rule and the placement below. With the blend at 600/s and the disks 9% busy, a query contacted 10.1 nodes instead of 12.5, and one that read
+under 100,000 base rows 6 instead of 8. Queries of one to ten million rows only went from 22 to 20, which led to the weighting by cost. Other changes were in that run too.
+
+## Every node received all hits of an index
+
+In that run a broker sent 10 to 15 MB/s, with bursts of up to 350 MB/s, during which all its queries waited 0.4 to 1 s for the network. The first guess was join tables. The queries that
+overlapped the bursts filtered on a frequent value of an index that lacks their columns. Their hits become a filter for each hour. An hour had six segments, so each filter counted as
+common and went into the prefix that every request carries: up to 500,000 hits, in 30 requests and 30 to 150 steals. On one machine an hour is one segment, which hid it.
+
+- The prefix now holds only the predicates of more tasks than a quarter of the nodes.
+- An hour's hits are divided into ranges of the cluster key, so that pruning leaves each segment its own.
+
+The index was also the wrong path. CPU ms of one aggregate on 40M warm rows, with 12 storage nodes and one replica; the last two of six runs:
+
+| Hits | Through the index: nodes; broker | Without the index |
+|---|---|---|
+| 72,000 | 285, 268; 43, 41 | 88, 80; 5, 5 |
+| 18,000 | 167, 172; 25, 24 | 76, 66; 5, 6 |
+| 4,500 | 103, 126; 16, 17 | 72, 69; 8, 6 |
+| 1,000 | 92, 72; 14, 12 | 38, 37; 6, 6 |
+
+Both paths decode the same pages, so the index saves only the filter's 1 ns a row, and a hit costs about 3.5 µs. From 4,096 hits on, the limit is now one hit per 4,096 rows instead of 512.
+For this dictionary column the index lost at every density. A wide or cold column favors it more, which the planner does not know.
+
 ## Placement
 
 | Option | Verdict |
@@ -60,7 +84,8 @@ one request for each 2M rows. And rows count by their measured cost, down to 40%
 
 A write that found a relay while its peer was only paused kept it for two minutes, which doubled that traffic. A late answer to the direct ping now ends it.
 
-The leader lost its term to one collection of 270 ms. G1's default target of 200 ms equals the shortest election timeout, so catalog members now ask for 40 ms. That was not measured.
+The leader lost its term to one collection of 270 ms. G1's default target of 200 ms equals the shortest election timeout, so catalog members now ask for 40 ms. That was not measured. On the half slice, every second storage node
+ran with a target of 30 ms: 6 pauses over 100 ms against 12, but 40% more pause time in all. Storage nodes keep the default.
 
 ## Wake-ups
 
@@ -89,3 +114,11 @@ One client and server in a process, CPU µs per call on the client's and the ser
 
 Event loops were under 5% of a storage node's Java samples on the half slice, so a native library was not added. The wrong guess was that the 13 to 26% of "RPC threads" were
 transport: most of it was exchange tasks, which ran on threads of that name.
+
+## What stands in the way
+
+- A broker of one storage node takes 4.8 ms for a query of the blend, and its profile is flat: system calls and wake-ups 21%, parsing and planning 12%, and no method of ours over 3%. On the half slice it took 10.6 ms at
+  commit 4cc5233b, against a target of 8.
+- The catalog read was 13 ms of a typical 40 there. A statement waits for the running read and then for its own, and the members lost 17% of their CPU to the host. Running the statement
+  on the cached state meanwhile would hide it, and was not built.
+- A window's partial hour needs every segment of that hour, since segments divide it by the cluster key.
