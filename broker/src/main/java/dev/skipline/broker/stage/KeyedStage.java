@@ -19,6 +19,7 @@ import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.planner.access.KeyedPlan;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryStatistics;
@@ -95,9 +96,10 @@ final class KeyedStage extends ConsumerStage {
   /** Its tasks scan the index, so it is admitted like a scan, by the cost of its shape. */
   private void runAdmitted() {
     Router router = context.router();
+    ScanCostModel costs = router.getCostModel();
     QueryStatistics statistics = context.query().getStatistics();
     ScanCostModel.Scan shape = ScanCostModel.describeScan(tasks.indexTasks(), query.groups());
-    ScanCostModel.Cost least = router.getCostModel().estimateLeastCost(shape, 0);
+    ScanCostModel.Cost least = costs.estimateLeastCost(shape, 0);
     var cost =
         new WorkCost(
             least.cpuNanos() / Math.clamp(router.getNodeCount(), 1, tasks.bucketCount()), 0, 0, 0);
@@ -105,14 +107,13 @@ final class KeyedStage extends ConsumerStage {
     long startNanos = statistics.getCount(Counter.STORAGE_CPU_NANOS);
     try (Permit _ = router.getAdmission().acquirePermit(context.query(), cost)) {
       completeOutputs();
+    } catch (SqlException failure) {
+      costs.recordLeastCost(shape, statistics.getCount(Counter.STORAGE_CPU_NANOS) - startNanos, 0);
+      throw failure;
     }
     long cpuNanos = statistics.getCount(Counter.STORAGE_CPU_NANOS) - startNanos;
-    router
-        .getCostModel()
-        .recordCost(
-            shape,
-            new ScanCostModel.Cost(
-                router.getCostModel().estimateCost(shape).readFraction(), cpuNanos, 0));
+    costs.recordCost(
+        shape, new ScanCostModel.Cost(costs.estimateCost(shape).readFraction(), cpuNanos, 0));
   }
 
   private static DistributedScan scanOtherRows(
@@ -182,15 +183,23 @@ final class KeyedStage extends ConsumerStage {
             query.groups(),
             query.selection().conjuncts(),
             tasks.key(),
-            scans.stream().map(scan -> scan.createSegmentScan(scan.filter())).toList(),
+            listScans(scans, false),
             BucketLayout.computeStartHash(bucket, tasks.bucketCount()),
             BucketLayout.computeStartHash(bucket + 1, tasks.bucketCount()),
-            RANGE_DAY_ROW_COUNT * scans.stream().map(scan -> scan.part().day()).distinct().count());
+            RANGE_DAY_ROW_COUNT * scans.stream().map(scan -> scan.part().day()).distinct().count(),
+            listScans(scans, true));
     return new TaskPlan(
         () -> createRequest(keyed, bucket, encoded),
         ScanTask.sumRows(scans),
         preferredNodeId == null ? List.copyOf(holderIds) : List.of(preferredNodeId),
         scans.isEmpty() ? null : holderIds);
+  }
+
+  private List<SegmentScan> listScans(List<ScanTask> scans, boolean isSettled) {
+    return scans.stream()
+        .filter(scan -> tasks.isSettled().test(scan.part()) == isSettled)
+        .map(scan -> scan.createSegmentScan(scan.filter()))
+        .toList();
   }
 
   private ExchangeProtocol.FragmentTask createRequest(

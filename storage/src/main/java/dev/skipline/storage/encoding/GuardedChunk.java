@@ -150,6 +150,21 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
   }
 
   @Override
+  public CodeRuns readRuns() {
+    return runDecoder(chunk::readRuns);
+  }
+
+  @Override
+  public void shareTranslations(DomainTranslations translations) {
+    chunk.shareTranslations(translations);
+  }
+
+  @Override
+  public int @Nullable [] rankCodes(byte[][] bounds, int nullRank) {
+    return runDecoder(() -> Optional.ofNullable(chunk.rankCodes(bounds, nullRank))).orElse(null);
+  }
+
+  @Override
   public @Nullable PackedText findPackedText() {
     return chunk.findPackedText();
   }

@@ -30,7 +30,17 @@ final class RunLengthSequence extends LongSequence {
       // A member starts the run after its rank.
       runs[i] = (runs[i] ^ (runs[i] >> 31)) + (~runs[i] >>> 31);
     }
-    runValues.lookUpLongs(runs, 0, to - from, addend, output, offset);
+    int count = to - from;
+    int span = count == 0 ? 0 : runs[count - 1] + 1 - runs[0];
+    if (span > SelectedRange.MAX_ROWS || !runValues.prefersBulkRead(count, span)) {
+      runValues.lookUpLongs(runs, 0, count, addend, output, offset);
+      return;
+    }
+    // Indexes that are sparse among the rows may be dense among the runs.
+    runValues.readLongs(runs[0], runs[0] + span, addend, buffers.values, 0);
+    for (int i = 0; i < count; i++) {
+      output[offset + i] = buffers.values[runs[i] - runs[0]];
+    }
   }
 
   @Override
@@ -79,6 +89,21 @@ final class RunLengthSequence extends LongSequence {
     int[] values = ReadBuffers.get().ints;
     readInts(range.from(), range.to(), mapper, values, 0);
     BitmapKernels.compressValues(range, values, 0, output, offset);
+  }
+
+  CodeRuns readRuns(int length) {
+    int[] starts = new int[changes.getMemberCount() + 1];
+    ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
+    for (int start = 0, run = 1; start < length; start += SelectedRange.MAX_ROWS) {
+      int changeCount = readRunEnds(start, length, runs) - 1;
+      for (int change = 0; change < changeCount; change++) {
+        starts[run + change] = start + runs.positions[change];
+      }
+      run += changeCount;
+    }
+    int[] codes = new int[starts.length];
+    runValues.readInts(0, codes.length, codes, 0);
+    return new CodeRuns(starts, codes);
   }
 
   /** Reads the ends of the runs of one batch, of which the first may be empty, and counts them. */
