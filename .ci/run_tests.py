@@ -28,12 +28,14 @@ OUTPUT_DIRECTORY = ROOT / "target/test-run"
 CLASS_PATH_FILE = "target/test-class-path.txt"
 CLASS_ARCHIVE_DIRECTORY = OUTPUT_DIRECTORY / "class-archive"
 # The flags of integration tests, and of the nodes and commands that they start.
-STARTUP_OPTIONS = [
+CLASS_ARCHIVE_OPTIONS = [
     f"-XX:SharedArchiveFile={CLASS_ARCHIVE_DIRECTORY}/classes.jsa",
     # A command has other modules than a node. It uses the archive, but would log the difference.
     "-Xlog:cds=off",
-    # Compiles the JDK and the libraries later, since most of their code is hot only during a start.
-    # The two factors cancel, so the product's methods reach C1 and C2 at the usual counts.
+]
+# Compiles the JDK and the libraries later, since most of their code is hot only during a start.
+# The two factors cancel, so the product's methods reach C1 and C2 at the usual counts.
+DELAYED_COMPILATION_OPTIONS = [
     "-XX:CompileThresholdScaling=8",
     "-XX:CompileCommand=quiet",
     "-XX:CompileCommand=CompileThresholdScaling,dev.skipline.*::*,0.125",
@@ -78,7 +80,12 @@ def build_junit_command(batch: list[TestClass], report_directory: Path) -> list[
     if uses_class_archive(batch[0]):
         # The class path of an archive must be a prefix of the JVM's.
         class_path = [(CLASS_ARCHIVE_DIRECTORY / "class-path.txt").read_text(), own_classes[0]]
-        options += [*STARTUP_OPTIONS, "-Dskipline.startupOptions=" + "\n".join(STARTUP_OPTIONS)]
+        options += [
+            *CLASS_ARCHIVE_OPTIONS,
+            *DELAYED_COMPILATION_OPTIONS,
+            "-Dskipline.classArchiveOptions=" + "\n".join(CLASS_ARCHIVE_OPTIONS),
+            "-Dskipline.delayedCompilationOptions=" + "\n".join(DELAYED_COMPILATION_OPTIONS),
+        ]
     return [
         f"{os.environ['JAVA_HOME']}/bin/java",
         f"@{ROOT}/server/src/main/resources/jvm.options",

@@ -6,6 +6,8 @@ import dev.skipline.cli.client.SqlCommand;
 import dev.skipline.cli.load.LoadCommand;
 import dev.skipline.cli.local.ClusterCommand;
 import dev.skipline.server.node.ServerCommand;
+import java.util.List;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
@@ -20,16 +22,17 @@ import picocli.CommandLine.ScopeType;
       "  demo      Starts a local cluster with generated call records.",
       "  generate  Generates call records.",
       "  bench     Runs benchmarks and fault tests."
-    },
-    subcommands = {
-      AdminCommand.class,
-      BackupCommand.class,
-      ClusterCommand.class,
-      LoadCommand.class,
-      ServerCommand.class,
-      SqlCommand.class,
     })
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          AdminCommand.class,
+          BackupCommand.class,
+          ClusterCommand.class,
+          LoadCommand.class,
+          ServerCommand.class,
+          SqlCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -51,6 +54,21 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(CommandLines.execute(new Main(), arguments));
+    CommandLine commandLine = new CommandLine(new Main());
+    selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+    System.exit(CommandLines.execute(commandLine.getCommandSpec(), arguments));
+  }
+
+  /**
+   * Returns the subcommand that the first argument names, or else all. Picocli reads the options of
+   * every registered command by reflection, which is a large part of a start.
+   */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    String name = arguments.length > 0 ? arguments[0] : "";
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    return named.isEmpty() ? SUBCOMMANDS : named;
   }
 }

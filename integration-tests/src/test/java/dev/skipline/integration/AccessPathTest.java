@@ -29,7 +29,7 @@ class AccessPathTest {
 
   @BeforeAll
   static void loadEvents() throws Exception {
-    cluster = TestCluster.start(3, 1, "-Xmx1500m");
+    cluster = TestCluster.startWithSingleMember(3, 1, "-Xmx1500m");
     createTable("events");
     cluster.executeSql("CREATE INDEX by_account ON events (account) INCLUDE (amount)");
     cluster.executeSql(

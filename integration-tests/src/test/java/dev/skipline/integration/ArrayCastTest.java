@@ -15,7 +15,7 @@ class ArrayCastTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(1, 1);
+    cluster = TestCluster.startWithSingleMember(1, 1);
   }
 
   @AfterAll

@@ -79,8 +79,11 @@ public record CommandResult(int exitStatus, String output, String errors) {
     // Client commands run without the module, because the JVM prints a warning for it.
     if (isBenchmark || arguments[0].equals("server")) {
       command.add("--add-modules=jdk.incubator.vector");
+      command.addAll(StartupOptions.DELAYED_COMPILATION);
+    } else {
+      command.add(StartupOptions.C1_ONLY);
     }
-    command.addAll(StartupOptions.VALUE);
+    command.addAll(StartupOptions.CLASS_ARCHIVE);
     Collections.addAll(
         command,
         "--enable-native-access=ALL-UNNAMED",

@@ -15,7 +15,7 @@ class ConjunctOrderTest {
 
   @BeforeAll
   static void loadTables() throws Exception {
-    cluster = TestCluster.start(1, 1);
+    cluster = TestCluster.startWithSingleMember(1, 1);
     cluster.executeSql("CREATE TABLE readings (id integer, samples integer)");
     cluster.executeSql("CREATE TABLE valid (id integer)");
     cluster.copyCsv("readings", "1,5\n2,4\n3,0\n");

@@ -31,7 +31,7 @@ class LateRowsTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(3, 1, "catalog:-Dskipline.compactionClockRate=20");
+    cluster = TestCluster.startWithSingleMember(3, 1, "catalog:-Dskipline.compactionClockRate=20");
   }
 
   @AfterAll

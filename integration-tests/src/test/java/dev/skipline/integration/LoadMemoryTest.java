@@ -27,7 +27,9 @@ class LoadMemoryTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(3, 1, "storage:-Xmx512m", "storage:-XX:+ExitOnOutOfMemoryError");
+    cluster =
+        TestCluster.startWithSingleMember(
+            3, 1, "storage:-Xmx512m", "storage:-XX:+ExitOnOutOfMemoryError");
   }
 
   @AfterAll

@@ -36,7 +36,7 @@ class MemoryLimitTest {
           "SELECT lag(s) OVER () FROM (SELECT repeat('x', 1000000) s FROM generate_series(1, 5000)) t");
 
   private static TestCluster startCluster(List<String> serverOptions) throws Exception {
-    return TestCluster.start(
+    return TestCluster.startWithSingleMember(
         2,
         1,
         List.of("storage:-Xmx384m", "broker:-Xmx384m", "-XX:+ExitOnOutOfMemoryError"),

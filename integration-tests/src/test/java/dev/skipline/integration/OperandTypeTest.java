@@ -16,7 +16,7 @@ class OperandTypeTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(3, 1);
+    cluster = TestCluster.startWithSingleMember(3, 1);
   }
 
   @AfterAll

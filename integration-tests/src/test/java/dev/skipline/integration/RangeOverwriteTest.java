@@ -32,7 +32,7 @@ class RangeOverwriteTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(3, 1, "catalog:-Dskipline.compactionClockRate=50");
+    cluster = TestCluster.startWithSingleMember(3, 1, "catalog:-Dskipline.compactionClockRate=50");
   }
 
   @AfterAll

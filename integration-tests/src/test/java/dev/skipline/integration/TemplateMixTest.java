@@ -35,7 +35,7 @@ class TemplateMixTest {
 
   @BeforeAll
   static void loadCallRecords() throws Exception {
-    cluster = TestCluster.start(3, 1);
+    cluster = TestCluster.startWithSingleMember(3, 1);
     runCommand("generate --create-schema --dimension-tables --load --loads=" + LOAD_COUNT)
         .assertSuccess();
   }

@@ -17,6 +17,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A cluster of real processes with small heaps in a temporary directory. Nodes are named {@code
@@ -38,7 +41,7 @@ public final class TestCluster implements AutoCloseable {
           "-Xms32m",
           "-Xmx768m",
           "catalog:-Xmx256m",
-          "catalog:-XX:TieredStopAtLevel=1",
+          "catalog:" + StartupOptions.C1_ONLY,
           "-XX:ActiveProcessorCount=2",
           "-ea:dev.skipline...");
 
@@ -66,14 +69,42 @@ public final class TestCluster implements AutoCloseable {
   public static TestCluster start(
       int storageNodeCount, int brokerCount, List<String> jvmOptions, List<String> serverOptions)
       throws IOException, InterruptedException {
-    TestCluster cluster = configure(storageNodeCount, brokerCount, jvmOptions, serverOptions);
+    return configure(storageNodeCount, brokerCount, jvmOptions, serverOptions).startOrClose();
+  }
+
+  /**
+   * Like {@link #start}, but with only {@code catalog-1}, for tests that inject no faults. Three
+   * members use a third of the CPU time of a small cluster.
+   */
+  public static TestCluster startWithSingleMember(
+      int storageNodeCount, int brokerCount, String... jvmOptions)
+      throws IOException, InterruptedException {
+    return startWithSingleMember(storageNodeCount, brokerCount, List.of(jvmOptions), List.of());
+  }
+
+  public static TestCluster startWithSingleMember(
+      int storageNodeCount, int brokerCount, List<String> jvmOptions, List<String> serverOptions)
+      throws IOException, InterruptedException {
+    TestCluster started = configure(storageNodeCount, brokerCount, jvmOptions, serverOptions);
+    Path directory = started.cluster.getDirectory();
+    Path layoutFile = directory.resolve("cluster.json");
+    JsonNode layout = JsonMapper.shared().readTree(layoutFile);
+    layout
+        .withArrayProperty("nodes")
+        .removeIf(node -> node.get("id").asString().matches("catalog-[23]"));
+    JsonMapper.shared().writeValue(layoutFile, layout);
+    started.cluster = LocalCluster.open(directory);
+    return started.startOrClose();
+  }
+
+  private TestCluster startOrClose() throws IOException, InterruptedException {
     try {
-      cluster.startAllNodes();
+      startAllNodes();
     } catch (IOException failure) {
-      cluster.close();
+      close();
       throw failure;
     }
-    return cluster;
+    return this;
   }
 
   /** Assigns directories and ports without starting any process. */
@@ -96,12 +127,24 @@ public final class TestCluster implements AutoCloseable {
             brokerCount,
             0,
             ports.getFirstPort(),
-            Stream.of(JVM_OPTIONS, StartupOptions.VALUE, jvmOptions).flatMap(List::stream).toList(),
+            addDefaultJvmOptions(jvmOptions),
             Stream.concat(SERVER_OPTIONS.stream(), serverOptions.stream()).toList());
     Path directory = Files.createTempDirectory("skipline-" + findCallerName() + "-");
     TestCluster cluster = new TestCluster(ports, LocalCluster.configure(directory, options));
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
     return cluster;
+  }
+
+  private static List<String> addDefaultJvmOptions(List<String> jvmOptions) {
+    List<String> options = new ArrayList<>(JVM_OPTIONS);
+    options.addAll(StartupOptions.CLASS_ARCHIVE);
+    if (!jvmOptions.contains(StartupOptions.C1_ONLY)) {
+      for (String option : StartupOptions.DELAYED_COMPILATION) {
+        Collections.addAll(options, "broker:" + option, "storage:" + option);
+      }
+    }
+    options.addAll(jvmOptions);
+    return options;
   }
 
   /** Gives access to the nodes' ports, directories, logs and processes. */

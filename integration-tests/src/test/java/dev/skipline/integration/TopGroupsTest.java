@@ -14,7 +14,7 @@ class TopGroupsTest {
 
   @Test
   void boundedTopGroupsEqualFullAggregation() throws Exception {
-    try (TestCluster cluster = TestCluster.start(3, 1);
+    try (TestCluster cluster = TestCluster.startWithSingleMember(3, 1);
         Connection connection = cluster.connect();
         Connection unpruned = cluster.connect()) {
       cluster.executeSql(
@@ -70,7 +70,7 @@ class TopGroupsTest {
    */
   @Test
   void truncatedTopGroupsEqualFullAggregation() throws Exception {
-    try (TestCluster cluster = TestCluster.start(3, 1);
+    try (TestCluster cluster = TestCluster.startWithSingleMember(3, 1);
         Connection connection = cluster.connect();
         Connection unpruned = cluster.connect()) {
       cluster.executeSql(
@@ -146,7 +146,7 @@ class TopGroupsTest {
 
   @Test
   void topGroupsOfASmallSeriesTakeOneScan() throws Exception {
-    try (TestCluster cluster = TestCluster.start(3, 1)) {
+    try (TestCluster cluster = TestCluster.startWithSingleMember(3, 1)) {
       cluster.executeSql("CREATE TABLE s (time timestamp, code int) WITH (time_column = 'time')");
       Random random = new Random(1);
       StringBuilder csv = new StringBuilder();

@@ -29,7 +29,7 @@ class WorkloadGroupTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(1, 2);
+    cluster = TestCluster.startWithSingleMember(1, 2);
     cluster.waitUntilResult("SELECT count(*) FROM system.nodes WHERE role = 'broker'", "2");
   }
 

@@ -58,7 +58,7 @@ class AccessControlTest {
 
   @BeforeAll
   static void createRoles() throws Exception {
-    cluster = TestCluster.start(1, 2);
+    cluster = TestCluster.startWithSingleMember(1, 2);
     try (Connection admin = cluster.connect()) {
       for (String sql :
           List.of(

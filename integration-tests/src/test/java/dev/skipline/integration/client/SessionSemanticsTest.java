@@ -22,7 +22,7 @@ class SessionSemanticsTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(3, 1);
+    cluster = TestCluster.startWithSingleMember(3, 1);
   }
 
   @AfterAll

@@ -32,7 +32,7 @@ final class SharedCluster {
   static synchronized TestCluster getCluster()
       throws IOException, InterruptedException, SQLException {
     if (cluster == null) {
-      cluster = TestCluster.start(3, 1);
+      cluster = TestCluster.startWithSingleMember(3, 1);
       createNumbersTable(cluster);
     }
     return cluster;

@@ -42,7 +42,8 @@ abstract class DifferentialTestBase {
     postgres = new PostgresServer();
     if (cluster == null) {
       cluster =
-          TestCluster.start(4, 1, "-Dskipline.maxOperatorBytes=" + SpillPolicy.MAX_OPERATOR_BYTES);
+          TestCluster.startWithSingleMember(
+              4, 1, "-Dskipline.maxOperatorBytes=" + SpillPolicy.MAX_OPERATOR_BYTES);
     }
   }
 
