@@ -7,6 +7,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.partition.BucketBounds;
+import dev.skipline.engine.plan.RunBuckets;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.ScanTask;
@@ -16,14 +17,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the first groups among millions without building them all. One scan bounds the aggregate
  * for each hash bucket of the keys, and a second aggregates only the buckets with the greatest
  * bounds. That is the exact answer if its N-th group exceeds every other bound.
+ *
+ * @param periodCount as in {@link TopGroupsReader}
  */
 record BucketedGroupsReader(
-    PartScanner scanner, TopGroupsHistory history, List<PartRead> reads, TopGroupsQuery top) {
+    PartScanner scanner,
+    TopGroupsHistory history,
+    List<PartRead> reads,
+    TopGroupsQuery top,
+    double periodCount) {
   private static final long MIN_ROWS = 1 << 15;
   private static final int ROWS_PER_BUCKET = 16;
 
@@ -31,6 +39,9 @@ record BucketedGroupsReader(
    * These buckets fit the CPU cache, and suffice if the first groups are much heavier than most.
    */
   private static final int MIN_BUCKET_COUNT = 1 << 16;
+
+  /** The first groups of a series are no heavier in a longer window, while each bucket is. */
+  private static final int BUCKETS_PER_PERIOD = 1 << 12;
 
   private static final int MAX_BUCKET_COUNT = 1 << 20;
 
@@ -46,7 +57,10 @@ record BucketedGroupsReader(
         Integer.highestOneBit(
             Math.clamp(rowCount / ROWS_PER_BUCKET, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT));
     Map<List<Object>, Long> failures = new HashMap<>();
-    for (int bucketCount = MIN_BUCKET_COUNT;
+    for (int bucketCount =
+            Integer.highestOneBit(
+                (int)
+                    Math.clamp(BUCKETS_PER_PERIOD * periodCount, MIN_BUCKET_COUNT, maxBucketCount));
         ;
         bucketCount = Math.min(4 * bucketCount, maxBucketCount)) {
       boolean isLast = bucketCount == maxBucketCount;
@@ -57,7 +71,7 @@ record BucketedGroupsReader(
       }
       try (MemoryReservation memory = new MemoryReservation(scanner.context().getMemory())) {
         memory.addBytes((long) Float.BYTES * bucketCount);
-        BucketBounds bounds = readBounds(tasks, bucketCount);
+        BucketBounds bounds = readBounds(scanner, top, tasks, bucketCount, null);
         Optional<List<Batch>> groups = readBoundedGroups(bounds, isLast ? 0.25 : 0.03);
         if (groups.isPresent()) {
           // Only now is it known that more buckets were the remedy.
@@ -72,15 +86,22 @@ record BucketedGroupsReader(
     }
   }
 
-  private BucketBounds readBounds(List<ScanTask> tasks, int bucketCount) {
+  static BucketBounds readBounds(
+      PartScanner scanner,
+      TopGroupsQuery top,
+      List<ScanTask> tasks,
+      int bucketCount,
+      @Nullable RunBuckets runs) {
     BucketBounds bounds = new BucketBounds(bucketCount);
     scanTasks(
+        scanner,
         tasks,
         new ScanOutput.GroupBounds(
             top.query().groups().keys(),
             top.createWeight(),
             top.createRanking().nullsFirst(),
-            bucketCount),
+            bucketCount,
+            runs),
         bounds::addSerialized);
     return bounds;
   }
@@ -108,6 +129,7 @@ record BucketedGroupsReader(
     ScanOutput.Groups groups = top.query().groups();
     try (PartialMerger merger = new PartialMerger(groups, scanner.context().getMemory())) {
       scanTasks(
+          scanner,
           scanner.pruner().planTasks(reads, _ -> 0),
           new ScanOutput.CandidateGroups(groups, bucketGaps, bucketCount),
           merger::addPartial);
@@ -115,7 +137,8 @@ record BucketedGroupsReader(
     }
   }
 
-  private void scanTasks(List<ScanTask> tasks, ScanOutput output, Consumer<Batch> consumer) {
+  private static void scanTasks(
+      PartScanner scanner, List<ScanTask> tasks, ScanOutput output, Consumer<Batch> consumer) {
     try (ScanStream stream = scanner.storage().startScan(tasks, output, scanner.context())) {
       for (ScanStream.Partial partial = stream.readPartial();
           partial != null;

@@ -44,12 +44,8 @@ final class RunAggregator {
   private final ScratchArrays scratchArrays = new ScratchArrays();
   private final int[][] codesByKey;
 
-  /** Not 0 for the rows that start a run. */
-  private final long[] changes = new long[CAPACITY];
-
-  /** The first row of each run, and then the row count. */
-  private final int[] starts = new int[CAPACITY];
-
+  private final RunEnds ends = new RunEnds(CAPACITY);
+  private final int[] lastRows = new int[CAPACITY];
   private final int[] runGroups = new int[CAPACITY];
   private final int[] rowGroups = new int[CAPACITY];
   private final long[] prefixSums = new long[CAPACITY];
@@ -101,8 +97,9 @@ final class RunAggregator {
 
   private void addBlock(RowBlock block) {
     int runCount = assignRuns(block);
-    for (int run = 0; run < runCount; run++) {
-      runLengths[run] = (long) starts[run + 1] - starts[run];
+    runLengths[0] = lastRows[0] + 1L;
+    for (int run = 1; run < runCount; run++) {
+      runLengths[run] = (long) lastRows[run] - lastRows[run - 1];
     }
     Vector lengths = new LongVector(runCount, runLengths, null);
     boolean hasRowGroups = false;
@@ -124,30 +121,32 @@ final class RunAggregator {
       } else {
         if (!hasRowGroups) {
           hasRowGroups = true;
-          expandGroups(block.getCount());
+          ends.expandRuns(runGroups, rowGroups);
         }
         aggregator.addRows(input.index(), rowGroups, values);
       }
     }
   }
 
-  /** Fills {@link #starts} and {@link #runGroups}, and returns the number of runs. */
+  /** Fills {@link #lastRows} and {@link #runGroups}, and returns the number of runs. */
   private int assignRuns(RowBlock block) {
-    int rowCount = block.getCount();
-    Arrays.fill(changes, 0, rowCount, 0);
-    changes[0] = 1;
+    ends.beginBlock(block.getCount());
     @Nullable Vector[] values = new Vector[codedKeys.length];
     for (int key = 0; key < values.length; key++) {
       CodedValues coded = codedKeys[key];
-      if (coded == null) {
-        values[key] = keys.get(key).readTransient(block);
-        markChanges(requireNonNull(values[key]), rowCount);
-      } else {
+      if (coded != null) {
         coded.readCodes(block, codesByKey[key]);
-        markChanges(codesByKey[key], rowCount);
+        ends.markChanges(codesByKey[key]);
+        continue;
+      }
+      values[key] = keys.get(key).readTransient(block);
+      if (values[key] instanceof LongVector numbers && numbers.nulls() == null) {
+        ends.markChanges(numbers.values());
+      } else {
+        ends.markAllRows();
       }
     }
-    int runCount = listStarts(rowCount);
+    int runCount = ends.listRuns(lastRows);
     scratchArrays.runReusing(
         () -> aggregator.assignGroups(selectRunKeys(values, runCount), runGroups));
     return runCount;
@@ -155,65 +154,33 @@ final class RunAggregator {
 
   /** {@code values} has null for the keys whose {@link #codesByKey} are read. */
   private Batch selectRunKeys(@Nullable Vector[] values, int runCount) {
-    List<Vector> runKeys = new ArrayList<>(values.length);
+    List<Vector> selected = new ArrayList<>(values.length);
     for (int key = 0; key < values.length; key++) {
       Vector plain = values[key];
       int[] codes = codesByKey[key];
       for (int run = 0; plain == null && run < runCount; run++) {
-        codes[run] = codes[starts[run]];
+        codes[run] = codes[lastRows[run]];
       }
-      runKeys.add(
+      selected.add(
           plain == null
               ? ScratchArrays.selectRows(requireNonNull(internedValues[key]), codes, runCount)
-              : ScratchArrays.selectRows(plain, starts, runCount));
+              : ScratchArrays.selectRows(plain, lastRows, runCount));
     }
-    return new Batch(runCount, runKeys);
-  }
-
-  /** Each row of a key that is not an integer, or may be NULL, is a run of its own. */
-  private void markChanges(Vector key, int rowCount) {
-    if (!(key instanceof LongVector numbers) || numbers.nulls() != null) {
-      Arrays.fill(changes, 0, rowCount, 1);
-      return;
-    }
-    long[] values = numbers.values();
-    for (int row = 1; row < rowCount; row++) {
-      changes[row] |= values[row] ^ values[row - 1];
-    }
-  }
-
-  private void markChanges(int[] codes, int rowCount) {
-    for (int row = 1; row < rowCount; row++) {
-      changes[row] |= codes[row] ^ codes[row - 1];
-    }
-  }
-
-  private int listStarts(int rowCount) {
-    int runCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      starts[runCount] = row;
-      runCount += (int) ((changes[row] | -changes[row]) >>> 63);
-    }
-    starts[runCount] = rowCount;
-    return runCount;
+    return new Batch(runCount, selected);
   }
 
   private Vector sumRuns(long[] addends, int runCount) {
     long sum = 0;
-    for (int row = 0, rowCount = starts[runCount]; row < rowCount; row++) {
+    for (int row = 0, rowCount = lastRows[runCount - 1] + 1; row < rowCount; row++) {
       sum += addends[row];
-      prefixSums[row + 1] = sum;
+      prefixSums[row] = sum;
     }
+    long previous = 0;
     for (int run = 0; run < runCount; run++) {
-      runSums[run] = prefixSums[starts[run + 1]] - prefixSums[starts[run]];
+      long prefixSum = prefixSums[lastRows[run]];
+      runSums[run] = prefixSum - previous;
+      previous = prefixSum;
     }
     return new LongVector(runCount, runSums, null);
-  }
-
-  private void expandGroups(int rowCount) {
-    for (int row = 0, run = -1; row < rowCount; row++) {
-      run += (int) ((changes[row] | -changes[row]) >>> 63);
-      rowGroups[row] = runGroups[run];
-    }
   }
 }

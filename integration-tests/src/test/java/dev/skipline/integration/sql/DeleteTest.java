@@ -219,6 +219,24 @@ class DeleteTest extends SqlTestBase {
   }
 
   @Test
+  void basePartMayHaveMoreLoadsThanThePartsOfItsProjections() throws Exception {
+    executeSql("CREATE TABLE uneven (at timestamptz, id int, tower int, number text)");
+    for (int load = 1; load <= 8; load++) {
+      loadRows("uneven", "l" + load, 1000 * load, 1000 * load + 99);
+      if (load == 4) {
+        // These begin with one part, so the base layout alone reaches eight and is merged.
+        executeSql(
+            "CREATE INDEX ON uneven (number) INCLUDE (tower); CREATE MATERIALIZED VIEW uneven_towers AS SELECT tower, count(*), max(id) FROM uneven GROUP BY 1");
+      }
+    }
+    cluster.waitUntilResult(
+        "SELECT max(load_count) > 4 FROM system.parts WHERE table_name = 'uneven' AND projection_name IS NULL",
+        "t");
+    assertThat(countChanges("DELETE FROM uneven WHERE id = 1007 OR id / 1000 = 6")).isEqualTo(101);
+    assertRowCount("uneven", 699);
+  }
+
+  @Test
   void strayRowsAndRowsWithoutTimeAreDeletedToo() throws SQLException {
     createCalls("late", 3000);
     executeSql(
@@ -263,6 +281,47 @@ class DeleteTest extends SqlTestBase {
       assertFails(admin, "25006", "BEGIN READ ONLY; DELETE FROM ledger");
       executeSql("ROLLBACK");
       assertRowCount("ledger", 110);
+    }
+  }
+
+  @Test
+  void usingMayBeIndependentOfTheTarget() throws SQLException {
+    executeSql(
+        "CREATE TABLE flagged AS SELECT i AS id FROM generate_series(1, 9) i; CREATE TABLE flags AS SELECT true AS is_set");
+    assertThat(countChanges("DELETE FROM flagged USING flags WHERE NOT is_set")).isZero();
+    assertThat(countChanges("DELETE FROM flagged USING generate_series(1, 0) g")).isZero();
+    assertThat(countChanges("DELETE FROM flagged USING flags")).isEqualTo(9);
+  }
+
+  @Test
+  void moveFailsIfItsCopyLacksOrRepeatsRows() throws Exception {
+    executeSql(
+        "CREATE TABLE source AS SELECT i AS id FROM generate_series(1, 9) i; CREATE TABLE archive (id int)");
+    String copy = "BEGIN; INSERT INTO archive SELECT * FROM source WHERE id > 5";
+    try (Connection other = cluster.connect()) {
+      for (String condition : List.of("id > 5", "id > (SELECT 5)")) {
+        for (String conflict :
+            List.of(
+                "INSERT INTO source VALUES (50)",
+                "DELETE FROM source WHERE id > 5",
+                "RESTORE REMOVAL ")) {
+          executeSql(copy);
+          TestCluster.executeSql(
+              other,
+              conflict.startsWith("RESTORE") ? conflict + findLastRemoval("source") : conflict);
+          assertFails(admin, "40001", "DELETE FROM source WHERE " + condition);
+          executeSql("ROLLBACK");
+        }
+      }
+      executeSql(copy);
+      TestCluster.executeSql(other, "INSERT INTO source VALUES (0)");
+      executeSql("INSERT INTO source VALUES (-1); DELETE FROM source WHERE id = 1");
+      assertThat(countChanges("DELETE FROM source WHERE id > 5")).isEqualTo(6);
+      TestCluster.executeSql(other, "INSERT INTO source VALUES (60)");
+      executeSql("COMMIT; INSERT INTO archive SELECT * FROM source WHERE id = 0");
+      assertThat(queryRows("SELECT count(*) FROM archive")).containsExactly("7");
+      TestCluster.executeSql(other, "INSERT INTO source VALUES (70)");
+      assertThat(countChanges("DELETE FROM source WHERE id > 5")).isEqualTo(2);
     }
   }
 

@@ -58,28 +58,32 @@ public record WindowedPredicate(
 
   /** Inverts {@link #of}, for a table with a time column. */
   public Expression createPredicate() {
-    Expression time = requireNonNull(timeColumn);
+    return Expressions.combineConjuncts(
+        List.of(createMembershipTest(requireNonNull(timeColumn), times), remainder));
+  }
+
+  /** Returns the predicate that {@code value} is in {@code domain}. */
+  public static Expression createMembershipTest(Expression value, LongDomain domain) {
     ExpressionFactory factory = new ExpressionFactory(ZoneOffset.UTC, 0);
-    Expression isNull = factory.createCall("is_null", time);
+    Expression isNull = factory.createCall("is_null", value);
     List<Expression> alternatives = new ArrayList<>();
-    long[] bounds = times.bounds();
+    long[] bounds = domain.bounds();
     for (int index = 0; index < bounds.length; index += 2) {
       List<Expression> conjuncts = new ArrayList<>();
       conjuncts.add(
           bounds[index] == Long.MIN_VALUE
               ? factory.createCall("not", isNull)
               : factory.createCall(
-                  ">=", time, new Expression.Constant(bounds[index], time.type())));
+                  ">=", value, new Expression.Constant(bounds[index], value.type())));
       if (bounds[index + 1] != Long.MAX_VALUE) {
         conjuncts.add(
             factory.createCall(
-                "<=", time, new Expression.Constant(bounds[index + 1], time.type())));
+                "<=", value, new Expression.Constant(bounds[index + 1], value.type())));
       }
       alternatives.add(Expressions.combineConjuncts(conjuncts));
     }
-    alternatives.add(times.includesNull() ? isNull : Expression.FALSE);
-    return Expressions.combineConjuncts(
-        List.of(new Expression.Call("or", alternatives, DataType.BOOLEAN), remainder));
+    alternatives.add(domain.includesNull() ? isNull : Expression.FALSE);
+    return new Expression.Call("or", alternatives, DataType.BOOLEAN);
   }
 
   /** See {@link UnansweredRows#extendOverGaps}. */
