@@ -158,3 +158,18 @@ long drill-down queries 32%. Half of the nodes had a G1 pause target of 30 ms: 6
 
 The question: with 250 columns and three times as much data as the page cache holds, on disks of 2,000 reads/s and 125 MiB/s, what rate do the reference mix and the blend hold, and
 do they wait for disks or for cores? One machine cannot give 30 nodes a disk and a page cache each.
+
+Commit 4cc5233 ran on 30 nodes of 2 cores and 8 GB and three brokers, with 1M rows an hour × 250 columns for 20 days: 480M rows, and 10 GB a node beside a page cache of 4 GB. Some machines
+lacked AVX-512. The backfill took 13 minutes. The runs followed each other from nothing learned, each once, and no answer was verified.
+
+| Traffic | Failed | Short p99, ms | Storage CPU ms per answer: processes; queries alone |
+|---|---|---|---|
+| Reference, 200/s, 150 s | 83% in the first 30 s, none in the last | Failures | 329; 98 |
+| Reference, 600/s, 60 s | 1.2% | 5,571 | 83; 45 |
+| Blend, 150/s, 150 s | 9.3% in the first 30 s, none in the last | 1,910 | 276; 117 |
+| Blend, 300/s, 60 s | 0 | 331 | 105; 78 |
+
+## 300 storage nodes, third run
+
+The question: with builds in the order of demand, fewer pings and a smaller fan-out, is the subscriber index built within minutes on 300 nodes, what rate does the blend then hold,
+are its answers right, and does a load commit in time beside it?
