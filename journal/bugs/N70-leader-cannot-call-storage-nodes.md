@@ -20,3 +20,8 @@ returns: a tester saw four resignations in 54 s, while all 18 loads committed. T
 **Fix of the alternation.** Each broker now calls every member twice a second, so that rule holds: a broker counts for a follower that it calls, or whose ping it answers.
 `twoMembersDoNotPreferEachOther` was the expected failure. In `countsABrokerThatNoMemberCanCall` the broker now calls the follower. A broker of the last release
 does not, so until it is upgraded, it counts only for followers that can call it. The tester's script was not run again.
+
+## Resignations under overload
+
+In the first minute of the wide slice's traffic, leaders resigned four times, and each time the workload log was emptied. Once any node had missed eight checks, a single round of pings decided,
+and overloaded nodes probably missed those. Now only nodes that have missed eight checks count against the leader. That run was not repeated.

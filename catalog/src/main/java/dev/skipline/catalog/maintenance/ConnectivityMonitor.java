@@ -88,9 +88,12 @@ public final class ConnectivityMonitor {
       return null;
     }
     var targets = new AddressList(List.copyOf(Sets.union(reached, partitioned)));
+    // An overloaded node misses single pings, which must not count against the leader.
+    Set<NodeAddress> suspected = Sets.intersection(reached, partitioned);
     Set<NodeAddress> unanswered =
         Sets.difference(
-            reached, Set.copyOf(pingNodes(rpc, new AddressList(List.copyOf(reached))).addresses()));
+            suspected,
+            Set.copyOf(pingNodes(rpc, new AddressList(List.copyOf(suspected))).addresses()));
     Set<NodeAddress> brokers = getKnownBrokers().keySet();
     // No member needs to call a broker, so one counts for each member that it calls.
     long ownPairCount = countPairs(Sets.difference(reached, Sets.difference(unanswered, brokers)));

@@ -45,6 +45,18 @@ class ConnectivityMonitorTest {
   }
 
   @Test
+  void ignoresTheFirstPingsThatAStorageNodeMisses() {
+    IntToLongFunction closeInLastChecks =
+        checkIndex -> {
+          if (checkIndex == 46) {
+            storageServer.close();
+          }
+          return 0;
+        };
+    assertThat(findsBetterMember(closeInLastChecks, broker, MISSED)).isFalse();
+  }
+
+  @Test
   void countsABrokerThatNoMemberCanCall() {
     brokerServer.close();
     brokerCallsFollower = true;
