@@ -53,3 +53,36 @@ bin/skipline bench --seed 9240 --rows-per-load 267000 $common --rate 300,600 --w
   runs 1 and 2 at 50 queries/s, 28 at 300 and 39 at 600.
 - At 50 queries/s, storage CPU shows no gain. The figure of 51321f8 includes its learned builds.
 - The two backfills ran at the same time and took 270 s (7deb560) and 245 s, before compaction.
+
+## Release b457c9a against a798404
+
+Data seed 9241, and the unmodified driver of a798404 on both sides. Run N was:
+
+```sh
+bin/rehearsal run DIRECTORY --templates held-back --rate 300,600 --duration 55 --warmup 20 --timeout 15 --load-interval 60 --verify 3 --query-seed 92$N
+```
+
+| Queries/s | Run | Build | Failed / sent | Completed/s | Short p99, ms | Storage CPU, ms | The queries' own, ms | Broker CPU, ms | Right / verified |
+|---|---|---|---|---|---|---|---|---|---|
+| 300 | 1 | b457c9a | 772 / 16,336 | 281.9 | failed (1,186 of those answered) | 49.5 | 43.8 | 7.8 | 2 / 2 |
+| 300 | 1 | a798404 | 492 / 16,336 | 286.0 | 543 | **57.6** | 27.9 | **13.4** | 2 / 2 |
+| 300 | 2 | b457c9a | 371 / 16,514 | 292.8 | 1,663 | 48.8 | 44.0 | 8.6 | 3 / 3 |
+| 300 | 2 | a798404 | 0 / 16,514 | 300.2 | 258 | 44.9 | 31.5 | **11.1** | 3 / 3 |
+| 300 | 3 | b457c9a | 67 / 16,551 | 299.6 | 408 | 46.4 | 38.9 | 6.6 | 3 / 3 |
+| 300 | 3 | a798404 | 0 / 16,551 | 300.9 | 131 | 31.6 | 23.7 | **7.4** | 3 / 3 |
+| 600 | 1 | b457c9a | 3,569 / 32,657 | 525.9 | failed (1,728 of those answered) | 28.9 | 27.7 | 5.3 | 3 / 3 |
+| 600 | 1 | a798404 | 757 / 32,657 | 577.3 | 504 | 28.5 | 17.3 | **8.6** | 3 / 3 |
+| 600 | 2 | b457c9a | 4,208 / 32,851 | 518.8 | failed (1,767 of those answered) | 25.6 | 25.1 | 5.7 | 2 / 2 |
+| 600 | 2 | a798404 | 114 / 32,851 | 593.8 | 263 | **26.4** | **25.2** | **7.1** | 3 / 3 |
+| 600 | 3 | b457c9a | 1,371 / 33,103 | 575.3 | 2,241 | 26.5 | 25.9 | 4.6 | 3 / 3 |
+| 600 | 3 | a798404 | 231 / 33,103 | 586.5 | 825 | **27.5** | **28.3** | **7.9** | 3 / 3 |
+
+- a798404 failed fewer queries and had a lower short p99 in all six pairs. **No run at 600 queries/s was free of errors.** All failures were refusals for
+  overload (53000) or client timeouts (08006).
+- **Its broker used 12 to 71% more CPU per answer**, and storage CPU at 600 queries/s shows no gain. The queries' own CPU comes from the last 10,000
+  statements of each interval.
+- **Its directory grew from 24.7 GiB to 44.0, 59.4 and 60.3 GiB**, which left 19 of the disk's 79 GiB free. The release's grew from 24.7 to 24.9.
+- The release's directory was on a tmpfs, so that the disk would not fill again. That spares it disk writes, and takes 25 GiB from the page cache of a798404.
+- The host was contended. The virtual CPUs waited 133, 174 and 19 s in the release's runs, and 256, 303 and 113 s in those of a798404, against 2,400 to
+  3,700 CPU seconds a run.
+- The backfills ran in turn and took 236 s (b457c9a) and 149 s, before compaction.
