@@ -1,5 +1,7 @@
 # Scanning in narrow lanes
 
+Later work is in [dense-days.md](dense-days.md).
+
 ## Problem
 
 Month-long aggregates with small keys cost 3 to 7 ns a row, and computed keys up to 55. The goals were

@@ -18,6 +18,7 @@ final class IntegerCoder {
   private static final int MIN_WIDENED_CODES = 512;
 
   private static final int MAX_WIDENED_CODES = 1 << 17;
+  private static final int MIN_ROWS_PER_CODE = 4;
 
   /** Beside other keys, a range that is so many times wider would give too many combinations. */
   private static final int MAX_WIDENING = 4;
@@ -47,7 +48,7 @@ final class IntegerCoder {
     totalRowCount += rowCount;
     long span = LongMath.saturatedSubtract(max, min);
     hasManyCodes = codeCount >= MIN_WIDENED_CODES || (hasManyCodes && isSoleKey);
-    if (!hasManyCodes || span >= Math.min(MAX_WIDENED_CODES, totalRowCount)) {
+    if (!hasManyCodes || span >= Math.min(MAX_WIDENED_CODES, totalRowCount / MIN_ROWS_PER_CODE)) {
       return new Range(stored, 0, chunkMin, codeCount);
     }
     if (!isSoleKey) {
