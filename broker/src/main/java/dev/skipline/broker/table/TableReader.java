@@ -6,7 +6,6 @@ import dev.skipline.broker.cache.GroupCollector;
 import dev.skipline.broker.cache.JoinInputs;
 import dev.skipline.broker.cache.PeriodResults;
 import dev.skipline.broker.cache.ResultCache;
-import dev.skipline.broker.cache.SeriesShape;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.IndexReader;
 import dev.skipline.broker.read.KeyedGrouper;
@@ -14,20 +13,16 @@ import dev.skipline.broker.read.PartScanner;
 import dev.skipline.broker.read.PartStorage;
 import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.broker.read.RowCursor;
-import dev.skipline.broker.topgroups.ExtremeRowGroupsReader;
+import dev.skipline.broker.topgroups.KeyCardinality;
+import dev.skipline.broker.topgroups.TopGroupsChooser;
+import dev.skipline.broker.topgroups.TopGroupsChooser.Plans;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
-import dev.skipline.broker.topgroups.TopGroupsQuery;
-import dev.skipline.broker.topgroups.TopGroupsReader;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
-import dev.skipline.engine.aggregate.AggregateStates;
-import dev.skipline.engine.aggregate.GroupFilter;
-import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.AccessPlanner;
@@ -38,24 +33,22 @@ import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.ReadObserver;
 import dev.skipline.planner.access.RollupPlan;
 import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.ColumnStatistics;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
+import dev.skipline.storage.part.FileId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one table query from the cache, or else by executing its {@link AccessPlan}. */
 public final class TableReader {
   private static final int COLLECTED_MEMORY_DIVISOR = 8;
-
-  /** The limits of {@link #isSmallSeries}. Each segment of a bucket may return all its groups. */
-  private static final long MIN_SERIES_ROWS = 1 << 18;
-
-  private static final int MAX_SERIES_BUCKET_GROUPS = 1 << 14;
-  private static final int MIN_SERIES_GROUP_ROWS = 32;
 
   private final TableQuery query;
   private final QueryContext context;
@@ -171,7 +164,7 @@ public final class TableReader {
     if (query.output() instanceof ScanOutput.Rows rows) {
       return RowCursor.open(scanner, IndexReader.selectReads(scanner, plan, rows), rows);
     }
-    List<Batch> batches = readGroups(plan, context.isPruningEnabled());
+    List<Batch> batches = readGroups(plan, context.isPruningEnabled() ? Plans.ALL : Plans.NONE);
     return keptPartials != null ? keptPartials : new ChargedCursor(batches, context.getMemory());
   }
 
@@ -182,12 +175,15 @@ public final class TableReader {
       return null;
     }
     PartPruner pruner = scanner.pruner();
+    Set<FileId> settledIds =
+        context.isCacheEnabled() ? keyed.collectSettledPartIds(query.table()) : Set.of();
     var tasks =
         new KeyedGrouper.Tasks(
             keyed.key(),
             keyed.getBucketCount(),
             pruner.planTasks(keyed.indexReads(), _ -> 0),
-            pruner.planTasks(keyed.otherReads(), _ -> 0));
+            pruner.planTasks(keyed.otherReads(), _ -> 0),
+            part -> settledIds.contains(part.getId()));
     try {
       BatchCursor groups =
           requireNonNull(keyedGrouper)
@@ -211,40 +207,39 @@ public final class TableReader {
     if (!context.isCacheEnabled() || !PeriodResults.hasLargeStates(query.output())) {
       return Optional.empty();
     }
-    return new PeriodResults(scanner, cache, query, other -> collectGroups(other, false))
-        .readGroups(this::countValues);
+    return new PeriodResults(scanner, cache, query, other -> collectGroups(other, Plans.NONE))
+        .readGroups(createCardinality(List.of())::estimateGroups);
   }
 
-  private double countValues(int columnId) {
-    return new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context)
-        .describeColumn(query.table(), columnId)
-        .distinctCount();
+  private KeyCardinality createCardinality(List<PartRead> reads) {
+    Map<Integer, ColumnStatistics> statisticsByColumn = new HashMap<>();
+    var statistics = new SynopsisStatistics(scanner.storage(), new JoinInputs(cache), context);
+    return new KeyCardinality(
+        scanner,
+        history,
+        reads,
+        id ->
+            statisticsByColumn.computeIfAbsent(
+                id, _ -> statistics.describeColumn(query.table(), id)));
   }
 
-  /**
-   * Whether the groups are a time series that is cheap to merge. Most nodes lack each of its
-   * groups, so their truncated partials prove no group complete, and a top-N plan would scan at
-   * least twice.
-   */
-  private boolean isSmallSeries(List<PartRead> reads) {
-    SeriesShape shape =
-        PartRead.sumRows(reads) < MIN_SERIES_ROWS
-            ? null
-            : SeriesShape.matchQuery(query, this::countValues);
-    return shape != null
-        && shape.groupsPerBucket() <= MAX_SERIES_BUCKET_GROUPS
-        && shape.estimateGroupCount() * MIN_SERIES_GROUP_ROWS
-            <= scanner.pruner().estimateRows(reads);
-  }
-
-  private List<Batch> readGroups(AccessPlan plan, boolean prunesGroups) {
+  private List<Batch> readGroups(AccessPlan plan, Plans plans) {
     ScanOutput.Groups groups = (ScanOutput.Groups) query.output();
     RollupPlan rollups = plan.rollups();
     rollups.steps().forEach(step -> context.getStatistics().addProjection(step.rollup().name()));
     GroupQuery groupQuery = new GroupQuery(groups, query.groupSelection());
     List<PartRead> reads = IndexReader.selectReads(scanner, plan, groups);
     Optional<List<Batch>> topGroups =
-        prunesGroups ? readTopGroups(groupQuery, rollups, reads) : Optional.empty();
+        new TopGroupsChooser(
+                scanner,
+                cache,
+                history,
+                createCardinality(reads),
+                rollups,
+                reads,
+                planner::selectMatchingReads,
+                this::collectGroups)
+            .readGroups(query, plans);
     if (topGroups.isPresent()) {
       return topGroups.get();
     }
@@ -269,52 +264,13 @@ public final class TableReader {
     }
   }
 
-  /** Returns final batches that include the first groups, if a plan finds them without the rest. */
-  private Optional<List<Batch>> readTopGroups(
-      GroupQuery groupQuery, RollupPlan rollups, List<PartRead> reads) {
-    TopGroupsQuery top = TopGroupsQuery.matchQuery(groupQuery);
-    if (top != null && top.hasMinimumCount()) {
-      return readTopGroups(top.removeHaving().query(), rollups, reads)
-          .map(new GroupFilter(groupQuery.selection().conjuncts())::selectGroups);
-    }
-    Function<Expression, List<Batch>> restrictedReader =
-        restriction -> readRestrictedGroups(restriction, groupQuery.selection());
-    if (top != null) {
-      if (groupQuery.groups().aggregates().stream().allMatch(AggregateStates::isCompact)
-          && isSmallSeries(reads)) {
-        return Optional.empty();
-      }
-      return new TopGroupsReader(
-              scanner, cache, history, rollups, reads, top, this::readOtherGroups, restrictedReader)
-          .readGroups();
-    }
-    return rollups.steps().isEmpty()
-        ? new ExtremeRowGroupsReader(
-                scanner, history, reads, query.predicate(), groupQuery, restrictedReader)
-            .readGroups()
-        : Optional.empty();
-  }
-
-  private List<Batch> readOtherGroups(GroupQuery other) {
-    return collectGroups(
-        new TableQuery(query.table(), query.predicate(), other.groups(), other.selection()),
-        context.isPruningEnabled());
-  }
-
-  private List<Batch> readRestrictedGroups(Expression restriction, GroupSelection selection) {
-    Expression predicate = Expressions.combineConjuncts(List.of(query.predicate(), restriction));
-    return collectGroups(
-        new TableQuery(query.table(), predicate, query.output(), selection), false);
-  }
-
   /** Returns the final batches of an auxiliary query, whatever their size. */
-  private List<Batch> collectGroups(TableQuery other, boolean prunesGroups) {
+  private List<Batch> collectGroups(TableQuery other, Plans plans) {
     TableReader reader =
         new TableReader(other, scanner.storage(), cache, history, context, scanner.observer());
     reader.maxCollectedBytes = Long.MAX_VALUE;
     List<Batch> batches =
-        reader.readGroups(
-            reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);
+        reader.readGroups(reader.planner.planAccess(reader.planner.selectMatchingReads()), plans);
     try (BatchCursor keyed = reader.keptPartials) {
       return keyed == null
           ? batches

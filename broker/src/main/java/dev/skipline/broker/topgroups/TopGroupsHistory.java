@@ -23,6 +23,15 @@ public final class TopGroupsHistory {
   /** The shapes for which {@link ExtremeRowGroupsReader} did not help. */
   final Cache<List<Object>, Boolean> unsuitableExtremeShapes = createCache();
 
+  /** The hashes of the queries for which ranges or run bounds proved no result. */
+  final Cache<List<Object>, Boolean> failedShapes = createCache();
+
+  /** How often the hashes of a query by the cluster key have come, in any time range. */
+  final Cache<List<Object>, Integer> queryCounts = createCache();
+
+  /** The distinct values in one chunk, by table ID and column ID. */
+  final Cache<List<Object>, Integer> chunkValueCounts = createCache();
+
   private static <T> Cache<List<Object>, T> createCache() {
     Cache<List<Object>, T> cache =
         Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();

@@ -184,6 +184,23 @@ abstract sealed class CodedChunk implements ColumnChunk
     return expected ? matching.containsAll(low, high) : !matching.intersects(low, high);
   }
 
+  @Override
+  public final CodeRuns readRuns() {
+    if (codes.sequence() instanceof RunLengthSequence runs) {
+      return runs.readRuns(getRowCount());
+    }
+    long[] rowCodes = loadCodes(0, getRowCount());
+    int[] starts = new int[getRowCount()];
+    int[] runCodes = new int[getRowCount()];
+    int runCount = 0;
+    for (int row = 0; row < getRowCount(); row++) {
+      starts[runCount] = row;
+      runCodes[runCount] = (int) rowCodes[row];
+      runCount += row == 0 || rowCodes[row] != rowCodes[row - 1] ? 1 : 0;
+    }
+    return new CodeRuns(Arrays.copyOf(starts, runCount), Arrays.copyOf(runCodes, runCount));
+  }
+
   /** Returns the codes of a range of rows in a temporary array. */
   final long[] loadCodes(int from, int to) {
     long[] rowCodes = ReadBuffers.get().getCodes(to - from);
