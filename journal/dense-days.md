@@ -24,7 +24,7 @@ Such a day is sorted by hour and tower. A chunk has one hour and 1,000 to 2,000 
 | Subscriber or callee | 14 | 6.92 | 6.22 | 1.16 | 1.16 | 1.05 | 0.71 |
 
 The limit is the encoded bytes that a statement read, at the 18 GB/s at which one core compared them in the mapping. Eleven statements are left out, because they matched no row or ended at the group limit.
-Single statements took up to 1.45 times as long in one run; the slowest ones were within 1.06 when they were repeated nine times.
+Single statements took up to 1.45 times as long in the first run. Repeated nine times, the slowest ones were within 1.06, but for one that the runs below had slowed.
 
 ## Each change
 
@@ -32,7 +32,7 @@ Single statements took up to 1.45 times as long in one run; the slowest ones wer
 |---|---|
 | `HAVING count(*) >= n` is applied after a top-N plan by that count. It is not in the table, whose requests were recorded with it. | On a cluster, one run: tower and host 1,556 to 469 ms, handset and city 898 to 379, host and segment 514 to 368 |
 | Slots for up to 2^18 codes from half a row per code; only the strings that a group needs are interned (`KeyDictionary`); patterns are decoded 256 strings at a time. These were not measured apart. | 1.15 over 29 statements with medium and host keys; 2.3 for tower and switch |
-| Runs of one code are summed in SIMD lanes (`CodeRuns`) | 1.03 over 21 statements, up to 1.27 |
+| Runs of one code are summed in SIMD lanes (`BlockRuns`) | 1.03 over 21 statements, up to 1.27 |
 | A sole integer key has a range of a power of two, and slots are emptied only when one code nears 2^20 rows | 1.06 over 14 |
 | A sequential read copies its next cached blocks in one call | 1.02 and 1.06 over 12 to 15 with small keys |
 | Appends to blocked sets first load the lines that they will fill | 1.04 to 1.08 for distinct counts |
@@ -40,12 +40,12 @@ Single statements took up to 1.45 times as long in one run; the slowest ones wer
 | The partitioned operator estimates sets by their rows. It had sampled a partition of rare keys, and so merged frequent ones again and again. | 1.32 for distinct subscribers by handset |
 | `= ''` and `<> ''` read only the offsets of a heap | 1.4 for ClickBench's q28, in a run whose unchanged shapes ranged from 0.85 to 1.14 |
 
-The bound of a `min` or `max` is dropped while it keeps over a sixteenth of the rows, and bucket bounds count rows without a weight vector. Neither was measured by itself.
+The bound of a `min` or `max` is dropped while it keeps over a sixteenth of the rows, packed codes are read in bulk from one selected row in 32, and bucket bounds count rows without a weight vector. None of these was measured by itself.
 
 ## What failed
 
 - **Dividing distinct values by group and block in one pass** (f0ef3ecb, reverted). Buffers of 32 to 256 values replaced two scatters, and the result was 1.06 times slower. The cost is the cache miss of each list's next line, which remained.
-- **Bitmaps of up to 4 MiB instead of blocks** gained 1.3 with 8 groups, and lost 1.3 to 1.4 with 16 to 48.
+- **Bitmaps of up to 4 MiB instead of blocks** gained 1.3 with 8 groups, and lost 1.3 to 1.4 with the vendors or the 48 OS versions.
 - **More groups before a top-N plan changes to bucket bounds.** Host and sector took 322 ms in one table, and two passes over similar keys take 260 to 290.
 - **Keeping each chunk's own range of towers.** I had assumed days sorted by tower alone. With hours first, each chunk merged 1,500 groups, which cost more than it saved.
 - **Runs from 12 rows on for codes that have replicas** took 1.2 times as long. The threshold now grows with the replicas.

@@ -32,7 +32,7 @@ final class SlotRows {
 
   private final int[] lanes = new int[OffsetKernels.PASS_CODE_COUNT * INT_LANES];
   private final int[] rowCounts = new int[MAX_MASKED_CODES];
-  private final CodeRuns runs = new CodeRuns();
+  private final BlockRuns runs = new BlockRuns();
   private long[] sums = new long[MAX_MASKED_CODES];
   private int @Nullable [] codes;
   private int[] slots = {};

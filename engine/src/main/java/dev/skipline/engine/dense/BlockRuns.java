@@ -11,7 +11,7 @@ import jdk.incubator.vector.VectorOperators;
  * The runs of equal codes in a block of rows, as a key that follows the sort order has them. A run
  * is aggregated in SIMD lanes, while each of its rows would wait for the store of the row before.
  */
-final class CodeRuns {
+final class BlockRuns {
   /** The search ends once it has found so many runs more than the rows so far allow. */
   private static final int MAX_EXCESS_RUNS = 16;
 
