@@ -26,6 +26,8 @@ Such a day is sorted by hour and tower. A chunk has one hour and 1,000 to 2,000 
 The limit is the encoded bytes that a statement read, at the 18 GB/s at which one core compared them in the mapping. Eleven statements are left out, because they matched no row or ended at the group limit.
 Single statements took up to 1.45 times as long in the first run. Repeated nine times, the slowest ones were within 1.06, but for one that the runs below had slowed.
 
+On a cluster, the 90 statements of the first half-slice run had the answers of the earlier build.
+
 ## Each change
 
 | Change | Gain |
@@ -54,7 +56,7 @@ The bound of a `min` or `max` is dropped while it keeps over a sixteenth of the 
 ## What stands in the way
 
 - **Copying and verifying** take 28% of the statements with small keys, and 15% of all samples of a half-slice node. `VerificationStudy` read 11.7 GB/s with both, 17.9 from the mapping and 19.7 from verified memory in huge pages.
-  So a buffer pool would save at most an eighth of those statements, for gigabytes of heap. It was not built, and a filter that keeps 1% of the rows still reads every block.
+  So a buffer pool would save at most an eighth of those statements, for gigabytes of heap. It was not built, and a filter that keeps 1% of the rows still reads every block: on a cluster it took one query of six aggregates from 143 to 79 CPU ms, the best of 25 runs each.
 - **The rest is flat.** Unpacking has 9%, comparisons 5%, and no other kernel 4%. Sparse columns convert their lists of positions to bitmaps in every scan, which only another encoding would avoid.
 - **Large dictionaries** cost about 60 ns an entry to decode and intern, for seven values an entry. Codes that are the same in all segments would remove that.
 - **Merging a rollup's small sets costs more than scanning:** 412 ms against 280, for 627,000 sets of 77 values on average. With 20,000 sets it was 128 against about 300.
