@@ -71,6 +71,16 @@ class SampledTopGroupsTest {
     }
   }
 
+  @Test
+  void lookupsStopTryingThePlans() throws Exception {
+    for (String key : List.of("site", "host")) {
+      String sql =
+          "SELECT %s, count(*) FROM regular WHERE amount = %d AND signed = 3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 9";
+      assertEqualsFullScan(sql.formatted(key, 1));
+      assertThat(countRowsRead(sql.formatted(key, 2))).as(key).isEqualTo(ROW_COUNT);
+    }
+  }
+
   /** The rollup answers the whole days, and leaves half of the rows. */
   @Test
   void plansIncludeTheRowsOfRollups() throws Exception {

@@ -64,6 +64,11 @@ record RangedGroupsReader(
 
   private static final int MIN_SET_COUNT = 2048;
 
+  /** Beyond these, for one replaced key and for all others, a sample has a group in most rows. */
+  private static final int MAX_KEY_VALUE_COUNT = 1 << 16;
+
+  private static final int MAX_KEPT_GROUP_COUNT = 1 << 12;
+
   private static final int MAX_BUCKETS_PER_SEGMENT = 24;
   private static final int MIN_SAMPLE_CHUNKS = 4;
   private static final int MAX_FIRST_SAMPLE_CHUNKS = 16;
@@ -95,7 +100,9 @@ record RangedGroupsReader(
     }
     ResultCache.Key key = createCacheKey();
     List<Object> failureKey = List.of(key.hashCode(), top.query().selection().hashCode());
-    if (history.failedShapes.getIfPresent(failureKey) != null) {
+    if (history.failedShapes.getIfPresent(failureKey) != null
+        || history.failedShapes.getIfPresent(top.createShapeKey(scanner.table(), predicate))
+            != null) {
       return Optional.empty();
     }
     List<Expression> keys = new ArrayList<>(top.query().groups().keys());
@@ -127,7 +134,10 @@ record RangedGroupsReader(
     boolean hasSets =
         !top.query().groups().aggregates().stream().allMatch(AggregateStates::isCompact);
     double bucketCount = Math.min(MAX_BUCKETS_PER_SEGMENT, countBuckets());
-    return listSampledKeys().stream().anyMatch(key -> countDivisibleValues(key) > 0)
+    List<Expression> keptKeys =
+        listSampledKeys().stream().filter(key -> countDivisibleValues(key) == 0).toList();
+    return keptKeys.size() < listSampledKeys().size()
+        && cardinality.estimateGroups(keptKeys) <= MAX_KEPT_GROUP_COUNT
         && bucketCount * cardinality.estimateGroups(listSampledKeys())
             >= (hasSets ? MIN_SET_COUNT : MIN_GROUP_COUNT);
   }
@@ -136,10 +146,10 @@ record RangedGroupsReader(
     return series == null ? 1 : series.countBuckets();
   }
 
-  /** Returns 0 for a key that follows the sort order, whose sampled values would mislead. */
+  /** Returns 0 also for a key that follows the sort order, whose sampled values would mislead. */
   private int countDivisibleValues(Expression key) {
     int count = key instanceof ColumnReference column ? cardinality.countChunkValues(column) : 0;
-    return count > KeyCardinality.MAX_LISTED_VALUES ? count : 0;
+    return count > KeyCardinality.MAX_LISTED_VALUES && count <= MAX_KEY_VALUE_COUNT ? count : 0;
   }
 
   private List<Expression> listSampledKeys() {
@@ -207,6 +217,10 @@ record RangedGroupsReader(
   /** Returns a batch for each key with its chosen values, or with one NULL if it stays as it is. */
   private List<Batch> chooseValues() {
     RangeSplitter splitter = readSample();
+    if (splitter.threshold() <= 1) {
+      // The filter is like a lookup, so its groups are few with any other literal too.
+      history.failedShapes.put(top.createShapeKey(scanner.table(), predicate), true);
+    }
     List<Batch> batches = new ArrayList<>();
     for (Expression key : top.query().groups().keys()) {
       Vector values = VectorBuilder.buildVector(DataType.TEXT, Arrays.asList((Object) null));

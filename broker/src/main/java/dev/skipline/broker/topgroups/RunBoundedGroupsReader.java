@@ -7,7 +7,6 @@ import dev.skipline.broker.cache.SeriesShape;
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
-import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.TypeKind;
@@ -60,6 +59,9 @@ record RunBoundedGroupsReader(
 
   private static final int MAX_CANDIDATE_COUNT = 4096;
 
+  /** A filter that leaves lighter first groups is like a lookup, for which one scan is cheaper. */
+  private static final int MIN_USEFUL_THRESHOLD = 8;
+
   /** Rows are in the order of the key within an hour, so a shorter period gains nothing. */
   private static final long MIN_PERIOD_MICROS = TimeUnit.HOURS.toMicros(1);
 
@@ -69,11 +71,7 @@ record RunBoundedGroupsReader(
     if (buckets == null) {
       return Optional.empty();
     }
-    List<Object> shape =
-        List.of(
-            top.createPlanKey(scanner.table()),
-            top.query().hashCode(),
-            Expressions.collectColumns(predicate));
+    List<Object> shape = top.createShapeKey(scanner.table(), predicate);
     if (history.failedShapes.getIfPresent(shape) != null
         || scanner.pruner().estimateRows(reads) < KeyCardinality.MIN_BOUNDED_ROWS) {
       return Optional.empty();
@@ -87,14 +85,16 @@ record RunBoundedGroupsReader(
                         * countPeriods(buckets.timeKeyIndex(), buckets.periodMicros())));
     try (MemoryReservation memory = new MemoryReservation(scanner.context().getMemory())) {
       memory.addBytes((long) Float.BYTES * bucketCount);
+      BucketBounds bounds =
+          BucketedGroupsReader.readBounds(
+              scanner, top, scanner.pruner().planTasks(reads, _ -> 0), bucketCount, buckets);
+      double threshold = bounds.estimateThreshold((int) top.query().selection().limit());
       Optional<List<Batch>> groups =
-          readBoundedGroups(
-              buckets,
-              BucketedGroupsReader.readBounds(
-                  scanner, top, scanner.pruner().planTasks(reads, _ -> 0), bucketCount, buckets));
-      if (groups.isEmpty()) {
+          threshold > 0 ? readBoundedGroups(buckets, bounds, threshold) : Optional.empty();
+      if (groups.isEmpty() || threshold < MIN_USEFUL_THRESHOLD) {
         history.failedShapes.put(shape, true);
-      } else {
+      }
+      if (groups.isPresent()) {
         scanner.context().getStatistics().addCount(QueryStatistics.Counter.BOUNDED_TOP_GROUPS, 1);
       }
       return groups;
@@ -152,8 +152,8 @@ record RunBoundedGroupsReader(
   }
 
   /** If the estimated threshold is too high, the groups that it finds give one that is not. */
-  private Optional<List<Batch>> readBoundedGroups(RunBuckets buckets, BucketBounds bounds) {
-    double threshold = Math.max(1, bounds.estimateThreshold((int) top.query().selection().limit()));
+  private Optional<List<Batch>> readBoundedGroups(
+      RunBuckets buckets, BucketBounds bounds, double threshold) {
     LongDomain candidates = selectValues(buckets, bounds, threshold);
     if (candidates == null) {
       return Optional.empty();

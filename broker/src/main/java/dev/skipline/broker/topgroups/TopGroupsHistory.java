@@ -23,7 +23,9 @@ public final class TopGroupsHistory {
   /** The shapes for which {@link ExtremeRowGroupsReader} did not help. */
   final Cache<List<Object>, Boolean> unsuitableExtremeShapes = createCache();
 
-  /** The hashes of the queries for which ranges or run bounds proved no result. */
+  /**
+   * The hashes of the queries for which ranges or run bounds proved no result, or were needless.
+   */
   final Cache<List<Object>, Boolean> failedShapes = createCache();
 
   /** How often the hashes of a query by the cluster key have come, in any time range. */

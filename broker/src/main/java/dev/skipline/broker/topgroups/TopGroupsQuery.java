@@ -4,6 +4,7 @@ import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
@@ -82,6 +83,13 @@ public record TopGroupsQuery(GroupQuery query, AggregateCall call) {
   /** Identifies the queries that probably suit the same plan. */
   List<Object> createPlanKey(Table table) {
     return List.of(table.schema().id(), query.groups().keys().hashCode());
+  }
+
+  /**
+   * Identifies the queries that differ from this one in the literals of their {@code predicate}.
+   */
+  List<Object> createShapeKey(Table table, Expression predicate) {
+    return List.of(table.schema().id(), query.hashCode(), Expressions.collectColumns(predicate));
   }
 
   GroupRanking createRanking() {
