@@ -7,7 +7,7 @@ Once groupings per subscriber were served, long drill-down queries were the larg
 
 | Queries | Share of their CPU time | ns per row of the window |
 |---|---|---|
-| Small keys, one scan | 31% | 1.8 to 2.5 |
+| Small keys, one scan | 30% | 1.8 to 2.5 |
 | Hourly series that scanned their window two to seven times | 26% | 6.5 to 35 |
 | No series; the tower, host or handset model is a key | 21% | 6.6 to 34 |
 | Distinct counts, most with a first scan for row counts | 20% | 10 to 44 |
@@ -55,7 +55,7 @@ Bounds are not cached. From its third time on a broker, a query takes truncated 
 
 ## Results
 
-The 200 costliest groupings of three half-slice runs, on 72M rows (1M an hour, 40 columns, one replica, page cache warm) and four storage nodes that shared four cores of a busy machine. Each query had a fresh filter.
+The 200 costliest groupings of three half-slice runs that no rollup served, on 72M rows (1M an hour, 40 columns, one replica, page cache warm) and four storage nodes that shared four cores of a busy machine. Each query had a fresh filter.
 Its time per row is multiplied by the rows of its windows on the half slice, and a series' `LIMIT` is scaled to the shorter window. "Without" is the same build with `-Dskipline.minSampledRows` above the table's size. The runs alternated.
 
 | Keys | Queries | Without, CPU s | With |
