@@ -19,7 +19,8 @@ class BacklogTest {
   private final List<Demand> demands = new ArrayList<>();
 
   private void addStatements(WorkloadGroup group, int count, long sizeNanos, long waitNanos) {
-    demands.addAll(Collections.nCopies(count, new Demand(group, sizeNanos, sizeNanos, waitNanos)));
+    demands.addAll(
+        Collections.nCopies(count, new Demand(group, sizeNanos, sizeNanos, sizeNanos, waitNanos)));
   }
 
   private Overload findOverload() {
@@ -59,6 +60,18 @@ class BacklogTest {
   }
 
   @Test
+  void arrivalIsLateBehindLargerStatementsThatHaveAged() {
+    var queue = new RunQueue<String>(4);
+    long rankNanos = queue.computeAgedSize(SECOND, 3 * SECOND);
+    demands.addAll(Collections.nCopies(40, new Demand(ALICE, SECOND, rankNanos, SECOND, SECOND)));
+    assertThat(findOverload().exceedsCutoff(ALICE, SECOND * 6 / 10)).isTrue();
+    assertThat(findOverload().exceedsCutoff(ALICE, SECOND * 4 / 10)).isFalse();
+    assertThat(queue.computeAgedSize(80 * SECOND, 1000 * SECOND)).isEqualTo(10 * SECOND);
+    assertThat(queue.computeAgedSize(SECOND / 10, 1000 * SECOND)).isEqualTo(SECOND * 8 / 100);
+    assertThat(queue.computeAgedSize(SECOND / 20, 1000 * SECOND)).isEqualTo(SECOND / 20);
+  }
+
+  @Test
   void manyGroupsWithOneStatementEachOverloadGroupsOfTheirWeight() {
     for (int user = 0; user < 40; user++) {
       addStatements(WorkloadGroup.ofUser("analyst " + user), 1, SECOND, SECOND);
@@ -82,7 +95,7 @@ class BacklogTest {
   private static List<ResourceAccount> createWaiters(long expectedNanos) {
     var account =
         new ResourceAccount(
-            new TaskContext(0, ALICE, TaskContext.NO_DEADLINE, 0, 0, expectedNanos, false));
+            new TaskContext(0, ALICE, TaskContext.NO_DEADLINE, 0, 0, expectedNanos, false, 0));
     account.getCpuWait().beginWait();
     while (account.getCpuWait().getNanos() < Backlog.MIN_WAIT_NANOS) {
       LockSupport.parkNanos(SECOND / 10);
