@@ -50,6 +50,7 @@ The first scan builds no group. For each run of a tower it sums the other keys' 
 
 **The wrong guess** was that a day is sorted by tower. An hour is, so a day's bound added up 24 hours and exceeded every hourly group 14 times. Runs are also short, about 35 rows on the half slice.
 A run far below the heavy ones so far is therefore bounded by its row count, which cut the tower's queries by another 15 to 25%.
+That shortcut had a bug, which the authoring model found by rereading and no comparison of answers had shown: a chunk of only such runs added its bounds to the hours of the chunk before. `RunBoundsTest` now checks the bounds themselves.
 
 Bounds are not cached. From its third time on a broker, a query takes truncated partials instead, if they fit.
 

@@ -97,7 +97,8 @@ final class RunBoundsCollector {
     int[] runStarts = runs.starts();
     findRunOffsets(selection, runStarts);
     boundShortRuns(runStarts.length);
-    if (!summedRuns.isEmpty()) {
+    // The periods of a chunk are known only once its time key has been read.
+    if (!summedRuns.isEmpty() || timeKey != null) {
       sumGroups(selection);
     }
     addBounds(

@@ -187,7 +187,7 @@ abstract sealed class CodedChunk implements ColumnChunk
   @Override
   public final CodeRuns readRuns() {
     if (codes.sequence() instanceof RunLengthSequence runs) {
-      return runs.readRuns(getRowCount());
+      return runs.readRuns(getRowCount(), getCodeCount() > 0);
     }
     long[] rowCodes = loadCodes(0, getRowCount());
     int[] starts = new int[getRowCount()];

@@ -91,7 +91,8 @@ final class RunLengthSequence extends LongSequence {
     BitmapKernels.compressValues(range, values, 0, output, offset);
   }
 
-  CodeRuns readRuns(int length) {
+  /** The values must fit an int if {@code readsValues}; otherwise the codes are 0. */
+  CodeRuns readRuns(int length, boolean readsValues) {
     int[] starts = new int[changes.getMemberCount() + 1];
     ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
     for (int start = 0, run = 1; start < length; start += SelectedRange.MAX_ROWS) {
@@ -102,7 +103,9 @@ final class RunLengthSequence extends LongSequence {
       run += changeCount;
     }
     int[] codes = new int[starts.length];
-    runValues.readInts(0, codes.length, codes, 0);
+    if (readsValues) {
+      runValues.readInts(0, codes.length, codes, 0);
+    }
     return new CodeRuns(starts, codes);
   }
 
