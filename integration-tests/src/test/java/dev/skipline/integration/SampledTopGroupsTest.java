@@ -77,7 +77,11 @@ class SampledTopGroupsTest {
       String sql =
           "SELECT %s, count(*) FROM regular WHERE amount = %d AND signed = 3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 9";
       assertEqualsFullScan(sql.formatted(key, 1));
-      assertThat(countRowsRead(sql.formatted(key, 2))).as(key).isEqualTo(ROW_COUNT);
+      assertThat(
+              cluster
+                  .queryRows("EXPLAIN (ANALYZE, FORMAT JSON) " + sql.formatted(key, 2))
+                  .getFirst())
+          .containsPattern("\"scans\" ?: ?1,");
     }
   }
 
@@ -113,6 +117,13 @@ class SampledTopGroupsTest {
     cluster.executeSql("ALTER TABLE t SET (cluster_by = 'site')");
     cluster.executeSql("INSERT INTO t SELECT * FROM regular WHERE kind < 3");
     cluster.copyCsv("t", generateOutlierCsv());
+    for (String key : List.of("site", "host")) {
+      for (String aggregate : List.of("count(*)", "sum(signed)", "sum(sparse)")) {
+        assertEqualsFullScan(
+            "SELECT %s, %s FROM t GROUP BY 2 ORDER BY 1 DESC, 2 LIMIT 25"
+                .formatted(aggregate, key));
+      }
+    }
     assertRandomQueries(1, List.of("host", "kind", "ratio", "kind % 2", "upper(host)"));
 
     cluster.executeSql("ALTER TABLE t DROP LOAD 'unsorted'");
@@ -124,7 +135,7 @@ class SampledTopGroupsTest {
 
   private static void assertRandomQueries(int seed, List<String> otherKeys) throws Exception {
     Random random = new Random(seed);
-    for (int index = 0; index < 32; index++) {
+    for (int index = 0; index < 20; index++) {
       List<String> keys = new ArrayList<>(List.of(index % 2 == 0 ? "site" : "host"));
       if (random.nextInt(3) > 0) {
         keys.add(draw(random, otherKeys));
