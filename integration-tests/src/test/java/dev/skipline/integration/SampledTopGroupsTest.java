@@ -120,6 +120,8 @@ class SampledTopGroupsTest {
     for (String key : List.of("site", "host")) {
       for (String aggregate : List.of("count(*)", "sum(signed)", "sum(sparse)")) {
         assertEqualsFullScan(
+            "SELECT %s, %s FROM t GROUP BY 2 ORDER BY 1 DESC, 2 LIMIT 2".formatted(aggregate, key));
+        assertEqualsFullScan(
             "SELECT %s, %s FROM t GROUP BY 2 ORDER BY 1 DESC, 2 LIMIT 25"
                 .formatted(aggregate, key));
       }
@@ -226,6 +228,7 @@ class SampledTopGroupsTest {
     for (int row = 0; row < 1500; row++) {
       csv.append("2026-01-03 2:10,2147483647,h5000x,1,0,%d,9,7,1\n".formatted(row))
           .append("2026-01-03 6:10,-2147483648,h5000y,2,-0,%d,9,7,1\n".formatted(row % 700))
+          .append("2026-01-02 2:10,78,h1000zz,1,0,1,-900,7,1\n")
           .append(row % 2 == 0 ? ",4321,h1,2,0,5,9,7,1\n" : "")
           .append(
               "2026-01-0%d 2:10,77,h1000z,1,%s,1,900,7,1\n"
