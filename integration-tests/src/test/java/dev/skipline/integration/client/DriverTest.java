@@ -172,7 +172,7 @@ class DriverTest {
       TestCluster.executeSql(connection, "SELECT set_config('search_path', 'system', false)");
 
       assertThat(TestCluster.queryRows(connection, "SELECT current_schema, count(*) FROM nodes"))
-          .containsExactly("system|7");
+          .containsExactly("system|5");
       for (String sql : new String[] {"TABLE numbers", "DROP TABLE numbers"}) {
         assertThatThrownBy(() -> TestCluster.executeSql(connection, sql))
             .hasMessageContaining("does not exist");
