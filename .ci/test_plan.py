@@ -13,6 +13,8 @@ SHARED_CLUSTER_MARKERS = ("SharedCluster.getCluster", "extends DifferentialTestB
 # A larger batch pays less often for the JIT compiler and for its cluster, but ends later.
 UNIT_BATCH_SECONDS = 60
 SHARED_CLUSTER_BATCH_SECONDS = 250
+# A class measured late in a batch ran on a warm cluster, so a batch takes longer than their sum.
+SHARED_CLUSTER_WARM_UP_SECONDS = 100
 
 
 @dataclass(frozen=True)
@@ -103,4 +105,9 @@ def plan_batches(test_classes: list[TestClass]) -> list[list[TestClass]]:
                 break
         else:
             batches.append([test])
-    return sorted(batches, key=lambda batch: (not batch[0].is_unit_test, -sum_costs(batch).seconds))
+    return sorted(batches, key=lambda batch: (not batch[0].is_unit_test, -estimate_seconds(batch)))
+
+
+def estimate_seconds(batch: list[TestClass]) -> float:
+    has_shared_cluster = batch[0].batch_key in SHARED_CLUSTER_MARKERS
+    return sum_costs(batch).seconds + (SHARED_CLUSTER_WARM_UP_SECONDS if has_shared_cluster else 0)

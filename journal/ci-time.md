@@ -84,3 +84,47 @@ remained.
 
 With those changes, a run of 2,125 tests passed in 635 s and 14,760 CPU s. One of 2,231 took 656 s, and found a race in the product
 ([N282](bugs/N282-new-disks-accepted-by-a-stale-witness.md)). A full run on 2 cores has not been made.
+
+## The second round
+
+With 2,664 tests, a run took 747 s and 17,366 CPU s beside other builds. All figures below are single runs on a busy machine, with the variants running at the same time.
+
+A profile of an idle cluster (three members, three storage nodes, a broker) showed 0.37 busy cores, and 45% of the samples were in the interpreter.
+The thresholds chosen above had been measured on starts of storage nodes only. They also applied to catalog members, which have no C2 in tests.
+Classes wait for about 11,000 s in total, so idle cost matters as much as starts.
+
+CPU seconds of that cluster for its start; for 10 loads and 100 queries; and for 20 idle seconds:
+
+| Variant | Variant's figures | Baseline's | Verdict |
+|---|---|---|---|
+| **Members at the usual thresholds** (members only) | 11.6; 4.2; 2.7 | 11.8; 5.0; 4.5 | Chosen, also for commands and other JVMs without C2. |
+| Brokers and storage nodes at the usual thresholds (those only) | 17.2; 17.6; 2.3 | 13.2; 15.5; 2.9 | They keep the delay. |
+| C1 only on all nodes | 21.6; 16.7; 4.3 | 25.3; 22.6; 4.6 (later C2) | Rejected: the tests must see C2's code. |
+| C1 only, thresholds times 2.5 | 24.5; 17.7; 4.9 | 23.9; 15.8; 4.3 (C1 only) | Worse. |
+| C1 only, Serial collector | 23.6; 17.4; 3.9 | The same | No gain. |
+| C1 only, without huge pages, bytecode verification or archive relocation | 23.8; 16.3; 4.4 | The same | No gain. |
+| An AOT cache with linked classes and profiles, on members without the Vector API module (members only) | 10.9; 3.3; 2.7 | 11.7; 3.8; 3.0 | Too little for a second archive and other modules than in production. |
+
+The wrong guess was that the AOT cache would halve a start. A start's profile is flat: C1 27%, picocli 10%, the derivation of the cluster's key 5%.
+
+Three more changes went in. They were not measured apart from the thresholds:
+
+- `Main` registers only the subcommand that the first argument names, which also shortens the start of real commands and nodes.
+- Client commands run with C1 only, and the archive includes the classes of `load`, `sql` and the JDBC driver. Picocli's class files are too old to be archived once linked.
+- The differential and client clusters, and 14 classes that inject no faults, run one catalog member. Members used 27% of `RewriteDifferentialTest`'s CPU time.
+  These classes no longer cover reads from a quorum of three; the classes that inject faults do.
+
+| Class | Members | CPU s before | After |
+|---|---|---|---|
+| `LoadIdTest` | 3 | 73.7 | 66.0 |
+| `RewriteDifferentialTest` | 1 | 127.8 | 100.9 |
+| `ArrayCastTest` | 1 | 21.2 | 12.4 |
+
+The next full run, with 100 more tests and other product changes, took 758 s and **18,367 CPU s**, more than before. Other processes used 3 to 4 cores.
+Jobs that these changes do not affect rose most: lint by 15%, unit tests by 14% and `FaultInjectionTest` by 17%. The 72 other classes with three members rose by 4%,
+the 15 with one fell by 6%, and the shared clusters' batches by 3%. If the unaffected jobs show the machine's state, the changes save about 1,800 CPU s. That is an inference, not a measurement.
+
+That run's CPU seconds: storage nodes 6,400 (C2 1,150), catalog members 3,200, brokers 3,100 (C2 470), the exclusive tests' nodes 2,100, unit tests 1,500, the JVMs of integration tests 700,
+Maven 550, commands 350. The first 38 s wait for the build, with 5 busy cores. On 4 cores it took 33 s, 35 s with a larger heap, and 45 s with C2.
+
+The shortest differential batch ended last, since its classes had been measured on warm clusters. The starting order now adds 100 s to every batch with a shared cluster.
