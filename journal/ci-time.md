@@ -128,3 +128,7 @@ That run's CPU seconds: storage nodes 6,400 (C2 1,150), catalog members 3,200, b
 Maven 550, commands 350. The first 38 s wait for the build, with 5 busy cores. On 4 cores it took 33 s, 35 s with a larger heap, and 45 s with C2.
 
 The shortest differential batch ended last, since its classes had been measured on warm clusters. The starting order now adds 100 s to every batch with a shared cluster.
+
+Lint spent 62 of its 296 CPU s in collections, and a larger heap changed nothing (59 s): 42 of its 44 full collections were caused by the code cache, which is small
+without C2. `.mvn/jvm.config` now raises the thresholds of the code cache and the metaspace. The first 75 s of a run then had no collection for the code cache.
+A whole run was not timed. The build's time did not change.
