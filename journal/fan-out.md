@@ -87,6 +87,10 @@ A write that found a relay while its peer was only paused kept it for two minute
 The leader lost its term to one collection of 270 ms. G1's default target of 200 ms equals the shortest election timeout, so catalog members now ask for 40 ms. That was not measured. On the half slice, every second storage node
 ran with a target of 30 ms: 6 pauses over 100 ms against 12, but 40% more pause time in all. Storage nodes keep the default.
 
+On the wide slice, the leader resigned four times in the first minute of traffic, each time for a member that seemed to reach more nodes. The code suggests why: once any node had missed pings for 8 s, one round of
+pings decided, in which the leader went first and any overloaded node could count. The leader now pings last, and only nodes that it has missed for 8 s count against it. The resignations were not reproduced, so
+the cause is not confirmed.
+
 ## Wake-ups
 
 A round trip between two event loops of one process, on four cores with threads that only compute. Two alternating rounds of 500 calls, in ms:

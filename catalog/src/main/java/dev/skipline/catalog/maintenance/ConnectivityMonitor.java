@@ -88,18 +88,21 @@ public final class ConnectivityMonitor {
       return null;
     }
     var targets = new AddressList(List.copyOf(Sets.union(reached, partitioned)));
+    Map<NodeAddress, AddressList> answeredByFollower =
+        rpc.callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2));
+    // The leader pings last, so that a node that has just recovered does not count against it.
     Set<NodeAddress> unanswered =
         Sets.difference(
             reached, Set.copyOf(pingNodes(rpc, new AddressList(List.copyOf(reached))).addresses()));
     Set<NodeAddress> brokers = getKnownBrokers().keySet();
     // No member needs to call a broker, so one counts for each member that it calls.
     long ownPairCount = countPairs(Sets.difference(reached, Sets.difference(unanswered, brokers)));
-    for (var reply :
-        rpc.callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2))
-            .entrySet()) {
+    for (var reply : answeredByFollower.entrySet()) {
       List<NodeContact> callers =
           contactsByFollower.getOrDefault(reply.getKey(), new ContactList(List.of())).contacts();
       Set<NodeAddress> nodes = new HashSet<>(reply.getValue().addresses());
+      // A busy node misses single pings, so only one that has long been missed may decide.
+      nodes.removeAll(Sets.difference(unanswered, partitioned));
       nodes.addAll(Sets.intersection(brokers, selectRecent(callers, FailureDetector.DOWN_AFTER)));
       if (countPairs(nodes) > ownPairCount) {
         return reply.getKey();
