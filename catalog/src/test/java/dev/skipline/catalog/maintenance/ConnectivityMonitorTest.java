@@ -30,6 +30,7 @@ class ConnectivityMonitorTest {
       new NodeAddress("127.0.0.1", storageServer.listen("127.0.0.1", 0));
 
   private volatile boolean brokerCallsFollower;
+  private volatile Runnable followerPingListener = () -> {};
 
   @AfterEach
   void closeServers() {
@@ -42,6 +43,19 @@ class ConnectivityMonitorTest {
     storageServer.close();
     assertThat(findsBetterMember(_ -> Long.MAX_VALUE, broker, reached)).isTrue();
     assertThat(findsBetterMember(_ -> Long.MAX_VALUE, broker)).as("equal reach").isFalse();
+  }
+
+  @Test
+  void keepsTheLeaderIfANodeRecoversDuringTheComparison() {
+    storageServer.close();
+    try (RpcServer recoveredServer = new RpcServer(SECRET)) {
+      followerPingListener =
+          () -> {
+            followerPingListener = () -> {};
+            var _ = recoveredServer.listen(reached.host(), reached.port());
+          };
+      assertThat(findsBetterMember(_ -> Long.MAX_VALUE, broker, reached)).isFalse();
+    }
   }
 
   @Test
@@ -115,7 +129,11 @@ class ConnectivityMonitorTest {
                     : List.of(missed));
           });
       follower.registerBlocking(
-          CatalogProtocol.PING_NODES, _ -> new AddressList(List.of(followerReach)));
+          CatalogProtocol.PING_NODES,
+          _ -> {
+            followerPingListener.run();
+            return new AddressList(List.of(followerReach));
+          });
       var followers = List.of(new NodeAddress("127.0.0.1", follower.listen("127.0.0.1", 0)));
       NodeContacts contacts = new NodeContacts();
       ConnectivityMonitor monitor = new ConnectivityMonitor(rpc, contacts);
