@@ -46,6 +46,18 @@ class ConnectivityMonitorTest {
   }
 
   @Test
+  void ignoresTheFirstPingsThatAStorageNodeMisses() {
+    IntToLongFunction closeInLastChecks =
+        checkIndex -> {
+          if (checkIndex == 46) {
+            storageServer.close();
+          }
+          return 0;
+        };
+    assertThat(findsBetterMember(closeInLastChecks, broker, MISSED)).isFalse();
+  }
+
+  @Test
   void keepsTheLeaderIfANodeRecoversDuringTheComparison() {
     storageServer.close();
     try (RpcServer recoveredServer = new RpcServer(SECRET)) {
