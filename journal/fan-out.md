@@ -52,6 +52,8 @@ common and went into the prefix that every request carries: up to 500,000 hits, 
 - The prefix now holds only the predicates of more tasks than a quarter of the nodes.
 - An hour's hits are divided into ranges of the cluster key, so that pruning leaves each segment its own.
 
+That cause follows from the overlap and the code. `SharedFiltersTest` shows the smaller prefix, but the bytes of a whole query were not compared on hours of several segments.
+
 The index was also the wrong path. CPU ms of one aggregate on 40M warm rows, with 12 storage nodes and one replica; the last two of six runs:
 
 | Hits | Through the index: nodes; broker | Without the index |
