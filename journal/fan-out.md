@@ -52,6 +52,8 @@ common and went into the prefix that every request carries: up to 500,000 hits, 
 - The prefix now holds only the predicates of more tasks than a quarter of the nodes.
 - An hour's hits are divided into ranges of the cluster key, so that pruning leaves each segment its own.
 
+That cause follows from the overlap and the code. `SharedFiltersTest` shows the smaller prefix, but the bytes of a whole query were not compared on hours of several segments.
+
 The index was also the wrong path. CPU ms of one aggregate on 40M warm rows, with 12 storage nodes and one replica; the last two of six runs:
 
 | Hits | Through the index: nodes; broker | Without the index |
@@ -86,6 +88,9 @@ A write that found a relay while its peer was only paused kept it for two minute
 
 The leader lost its term to one collection of 270 ms. G1's default target of 200 ms equals the shortest election timeout, so catalog members now ask for 40 ms. That was not measured. On the half slice, every second storage node
 ran with a target of 30 ms: 6 pauses over 100 ms against 12, but 40% more pause time in all. Storage nodes keep the default.
+
+On the wide slice, the leader [resigned four times](bugs/N70-leader-cannot-call-storage-nodes.md#resignations-under-overload). It also pinged before the followers did, so a node that recovered in between
+counted against it. It now pings last. That cause is from reading the code, and was not confirmed on the slice.
 
 ## Wake-ups
 
