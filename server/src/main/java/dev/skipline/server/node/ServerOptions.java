@@ -89,7 +89,7 @@ final class ServerOptions {
       names = "--replicas",
       paramLabel = "N",
       description =
-          "For catalog members, the copies kept of each file; fixed when the cluster first starts. Default: ${DEFAULT-VALUE}.")
+          "For catalog members, the copies kept of each file in a new cluster; `admin set-replicas` changes it later. Default: ${DEFAULT-VALUE}.")
   int replicaCount = 3;
 
   @Option(
