@@ -26,6 +26,9 @@ class RemovedMemberTest {
   private static final String SINGLE = "catalog-1";
   private static final String ADDED = "catalog-2";
   private static final String REMOVED = "catalog-3";
+  private static final String KEPT = "catalog-1";
+  private static final String EMPTIED = "catalog-2";
+  private static final String REPLACEMENT = "catalog-4";
   private static final String[] OLD_NODES = {"storage-1", "storage-2"};
 
   @TempDir Path directory;
@@ -138,33 +141,56 @@ class RemovedMemberTest {
     assertKnownLoss();
   }
 
-  /** An expected failure: see journal/bugs/N311-running-added-member-is-ignored.md. */
   @Test
-  void formerMembersServeTheirOldStateBesideTheRunningAddedMember() throws Exception {
+  void formerMembersRefuseToServeBesideTheRunningAddedMember() throws Exception {
+    rollBackAcrossReplacement();
+    CompletableFuture<Void> replacementStarted = cluster.launchNodes(REPLACEMENT);
+    setOption(KEPT, EMPTIED, REMOVED);
+    var _ = cluster.launchNodes(KEPT, EMPTIED, REMOVED, "storage-1", "storage-2");
+    waitUntilRefusal(cluster.getAddress(REPLACEMENT) + " has a later log");
+
+    cluster.stopNodes(KEPT, EMPTIED, REMOVED);
+    cluster.wipeDisk(KEPT);
+    cluster.wipeDisk(EMPTIED);
+    setOption(KEPT, EMPTIED, REPLACEMENT);
+    cluster.startNodes(KEPT, EMPTIED, "storage-3");
+    replacementStarted.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    assertThat(readTableNames(TIMEOUT)).containsExactly("acknowledged");
+    assertThat(directory.resolve(REPLACEMENT).resolve("raft-superseded")).doesNotExist();
+  }
+
+  /** An expected failure, but for the kept log: see journal/bugs/K1-no-witness.md. */
+  @Test
+  void addedMemberThatStartsLateKeepsItsLogBesideTheServedOldState() throws Exception {
+    rollBackAcrossReplacement();
+    setOption(KEPT, EMPTIED, REMOVED);
+    cluster.startNodes(KEPT, EMPTIED, REMOVED, "storage-1", "storage-2");
+    assertKnownLoss();
+
+    setOption(KEPT, EMPTIED, REPLACEMENT);
+    cluster.startNodes(REPLACEMENT);
+    assertThat(directory.resolve(REPLACEMENT).resolve("raft-superseded")).doesNotExist();
+    assertKnownLoss();
+  }
+
+  /** Leaves all nodes stopped. Only the replacement and storage-3 then have the table. */
+  private void rollBackAcrossReplacement() throws Exception {
     cluster = new InProcessCluster(directory, 3);
-    String kept = "catalog-1";
-    String emptied = "catalog-2";
-    String added = "catalog-4";
-    String[] rolledBack = {kept, REMOVED, "storage-1", "storage-2"};
+    String[] rolledBack = {KEPT, REMOVED, "storage-1", "storage-2"};
     cluster.stopNodes(rolledBack);
     for (String name : rolledBack) {
       cluster.copyDisk(name, name + "-copy");
     }
     cluster.startNodes(rolledBack);
-    setOption(kept, emptied, added);
-    cluster.startNodes(added);
-    setMembers(kept, emptied, added);
+    setOption(KEPT, EMPTIED, REPLACEMENT);
+    cluster.startNodes(REPLACEMENT);
+    setMembers(KEPT, EMPTIED, REPLACEMENT);
     cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
-    cluster.stopNodes(kept, emptied, REMOVED, added, "storage-1", "storage-2", "storage-3");
+    cluster.stopNodes(KEPT, EMPTIED, REMOVED, REPLACEMENT, "storage-1", "storage-2", "storage-3");
     for (String name : rolledBack) {
       cluster.copyDisk(name + "-copy", name);
     }
-    cluster.wipeDisk(emptied);
-
-    var _ = cluster.launchNodes(added);
-    setOption(kept, emptied, REMOVED);
-    var _ = cluster.launchNodes(kept, emptied, REMOVED, "storage-1", "storage-2");
-    assertKnownLoss();
+    cluster.wipeDisk(EMPTIED);
   }
 
   /** The correct outcome is a refusal, or a state that has the table. */
@@ -175,11 +201,15 @@ class RemovedMemberTest {
   }
 
   private void waitUntilLogMayBeOutdated() throws Exception {
+    waitUntilRefusal("may be outdated");
+  }
+
+  private void waitUntilRefusal(String reason) throws Exception {
     waitUntil(
         "the member refuses to serve",
         () -> {
           Throwable refusal = catchThrowable(() -> readTableNames(REFUSAL_TIMEOUT));
-          return assertThat(refusal).isNotNull().actual().getMessage().contains("may be outdated");
+          return assertThat(refusal).isNotNull().actual().getMessage().contains(reason);
         });
   }
 

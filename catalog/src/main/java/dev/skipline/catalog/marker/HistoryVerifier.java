@@ -228,7 +228,30 @@ public final class HistoryVerifier {
     if (failure != null && MarkerHead.of(found.state()).supersedes(log.getState())) {
       log.reportSuccessors(found.state().recovery().memberSets());
     }
+    if (failure == null) {
+      failure = findGreaterLog(found.state(), quorum);
+    }
     return failure != null ? failure : findHiddenMemberChange(found.state(), quorum, replies);
+  }
+
+  /**
+   * Describes a running member outside this log whose own log is greater, or returns null. The
+   * markers replace that log only if every holder has answered and they name its members. A catalog
+   * without storage nodes is exempt, since it is less than any log and may await a restore.
+   */
+  private @Nullable String findGreaterLog(CatalogState state, ReadQuorum quorum) {
+    if (state.nodes().isEmpty()) {
+      return null;
+    }
+    List<Integer> absentIds = quorum.listAbsentHolders();
+    Set<Set<NodeAddress>> markedSets = MarkerWriter.toSets(state.recovery().memberSets());
+    for (var greater : log.findGreaterLogs().entrySet()) {
+      if (!absentIds.isEmpty() || !markedSets.contains(Set.copyOf(greater.getValue()))) {
+        return "the running catalog member %1$s has a later log with the members %2$s, but this member's log names %3$s; if %1$s was removed, stop it. Otherwise keep its directory, stop all members with old disks, and start the current ones among them with new, empty directories and the current members as --catalog"
+            .formatted(greater.getKey(), greater.getValue(), log.getVoterSets());
+      }
+    }
+    return absentIds.isEmpty() || log.isDiscoveryComplete() ? null : CHECKING;
   }
 
   /**

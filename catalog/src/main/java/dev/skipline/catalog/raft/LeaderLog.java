@@ -47,6 +47,12 @@ public interface LeaderLog {
   /** Returns the {@code addresses} that neither list a voter nor answer as one by another name. */
   List<NodeAddress> listNonVoters(List<NodeAddress> addresses);
 
+  /** See {@link RecentCallers#findGreaterLogs}. */
+  Map<NodeAddress, List<NodeAddress>> findGreaterLogs();
+
+  /** Returns whether {@link #findGreaterLogs} covers the members that started before this one. */
+  boolean isDiscoveryComplete();
+
   /**
    * Reports that commit markers supersede this leader's state and name {@code memberSets}, so that
    * it joins those members' log once they answer.

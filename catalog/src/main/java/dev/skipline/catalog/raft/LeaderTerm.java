@@ -137,6 +137,16 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
   }
 
   @Override
+  public Map<NodeAddress, List<NodeAddress>> findGreaterLogs() {
+    return member.getCallers().findGreaterLogs(member.getStatus());
+  }
+
+  @Override
+  public boolean isDiscoveryComplete() {
+    return member.getCallers().isDiscoveryComplete();
+  }
+
+  @Override
   public void reportSuccessors(List<List<NodeAddress>> memberSets) {
     member.reportSuccessors(memberSets);
   }

@@ -54,12 +54,13 @@ final class MemberRecovery {
       return;
     }
     Set<NodeAddress> asked = new HashSet<>();
+    var request =
+        new StatusRequest(
+            hasFloor ? Restarts.NONE : Restarts.ONE,
+            Set.of(),
+            new MemberStatus.Caller(config.address(), member.getStatus()));
     Map<NodeAddress, MemberStatus> statuses =
-        collectStatuses(
-            member,
-            config.catalogMembers(),
-            hasFloor ? StatusRequest.POLL : new StatusRequest(Restarts.ONE, Set.of()),
-            asked);
+        collectStatuses(member, config.catalogMembers(), request, asked);
     RecoveryStep step = chooseStep(statuses, hasFloor);
     if (!(step instanceof RecoveryStep.FoundLog)) {
       sinceFoundingPlan.reset();

@@ -52,9 +52,20 @@ public record MemberStatus(
     SEVERAL
   }
 
-  /** Has a new token if the caller is about to resume without having heard from every member. */
-  record StatusRequest(Restarts restarts, Set<Long> fenceTokens) {
+  record Caller(NodeAddress address, MemberStatus status) {}
+
+  /**
+   * Has a new token if the caller is about to resume without having heard from every member.
+   *
+   * @param caller for {@link RecentCallers}; null unless the caller is looking for a leader
+   */
+  record StatusRequest(
+      Restarts restarts, Set<Long> fenceTokens, @Tag(Tag.FIRST_HINT) @Nullable Caller caller) {
     static final StatusRequest POLL = new StatusRequest(Restarts.NONE, Set.of());
+
+    StatusRequest(Restarts restarts, Set<Long> fenceTokens) {
+      this(restarts, fenceTokens, null);
+    }
   }
 
   /**

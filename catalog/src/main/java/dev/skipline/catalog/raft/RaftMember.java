@@ -53,6 +53,7 @@ public final class RaftMember implements AutoCloseable {
 
   private final NodeAddress self;
   private final RpcClient rpc;
+  private final RecentCallers callers;
   private final LogId logId;
   private final long runId = ThreadLocalRandom.current().nextLong();
   private final CatalogStateMachine stateMachine = new CatalogStateMachine();
@@ -76,8 +77,10 @@ public final class RaftMember implements AutoCloseable {
       List<NodeAddress> initialMembers,
       Path directory,
       LogId logId,
-      RpcClient rpc)
+      RpcClient rpc,
+      RecentCallers callers)
       throws IOException {
+    this.callers = callers;
     this.rpc = rpc;
     this.logId = logId;
     this.self = self;
@@ -108,6 +111,10 @@ public final class RaftMember implements AutoCloseable {
   }
 
   MemberStatus handleStatusRequest(MemberStatus.StatusRequest request) {
+    MemberStatus.Caller caller = request.caller();
+    if (caller != null) {
+      callers.recordCall(caller.address(), caller.status());
+    }
     fences.addTokens(request.fenceTokens());
     if (request.restarts() == MemberStatus.Restarts.SEVERAL
         || (request.restarts() == MemberStatus.Restarts.ONE && findLeaderTerm() == null)) {
@@ -147,6 +154,10 @@ public final class RaftMember implements AutoCloseable {
 
   void addFenceTokens(Set<Long> tokens) {
     fences.addTokens(tokens);
+  }
+
+  RecentCallers getCallers() {
+    return callers;
   }
 
   NodeAddress getAddress() {

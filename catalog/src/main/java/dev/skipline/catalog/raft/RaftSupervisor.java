@@ -1,6 +1,7 @@
 package dev.skipline.catalog.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.raft.MemberStatus.FoundingRequest;
 import dev.skipline.core.error.FatalErrors;
@@ -36,6 +37,7 @@ public final class RaftSupervisor implements AutoCloseable {
   private final RpcClient rpc;
   private final RaftDirectory directory;
   private final MemberRecovery recovery;
+  private final RecentCallers callers = new RecentCallers(Ticker.systemTicker());
 
   /** Ends the thread without an interrupt, which would close Ratis's file channels. */
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -244,7 +246,7 @@ public final class RaftSupervisor implements AutoCloseable {
 
   private RaftMember openLog(LogId logId, List<NodeAddress> initialMembers) throws IOException {
     directory.raiseToFirstTerm(logId);
-    return new RaftMember(config.address(), initialMembers, directory.path(), logId, rpc);
+    return new RaftMember(config.address(), initialMembers, directory.path(), logId, rpc, callers);
   }
 
   static LogId createLogId(long generation) {

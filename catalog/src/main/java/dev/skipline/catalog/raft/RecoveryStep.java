@@ -158,11 +158,13 @@ public sealed interface RecoveryStep {
   /**
    * Returns a log that a majority of its voters has, with every marked entry of {@code self}: by
    * their ranks, or because it is verified. A removed member joins only the members that its own
-   * log, whose newest status is {@code ownNewest}, was changed to.
+   * log, whose newest status is {@code ownNewest}, was changed to. A member that its own log lists
+   * joins no log that omits it: that may continue disks from before it was added.
    */
   private static @Nullable MemberStatus findMajorityLog(
       NodeAddress self, MemberStatus ownNewest, Map<NodeAddress, MemberStatus> statuses) {
     MemberStatus own = requireNonNull(statuses.get(self));
+    List<NodeAddress> ownMembers = ownNewest.voterSets().getFirst();
     return findOtherLog(
         own,
         statuses,
@@ -181,7 +183,7 @@ public sealed interface RecoveryStep {
           return hasMajorities(newest, covering)
               && (own.isEmpty()
                   || isListed
-                  || hasMajority(ownNewest.voterSets().getFirst(), covering));
+                  || (!ownMembers.contains(self) && hasMajority(ownMembers, covering)));
         });
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import dev.skipline.catalog.marker.SimulatedGroup.Member;
+import dev.skipline.catalog.raft.RecentCallers;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.NodeHealth;
@@ -91,13 +92,20 @@ final class CatalogSimulation {
   }
 
   Announcements createAnnouncements() {
-    return new Announcements(
-        new Ticker() {
-          @Override
-          public long read() {
-            return nowNanos;
-          }
-        });
+    return new Announcements(createTicker());
+  }
+
+  RecentCallers createCallers() {
+    return new RecentCallers(createTicker());
+  }
+
+  private Ticker createTicker() {
+    return new Ticker() {
+      @Override
+      public long read() {
+        return nowNanos;
+      }
+    };
   }
 
   @Nullable SimulatedStorageNode findRunningNode(NodeAddress address) {

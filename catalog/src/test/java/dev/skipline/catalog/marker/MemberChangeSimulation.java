@@ -102,6 +102,50 @@ final class MemberChangeSimulation {
     healCluster();
   }
 
+  /**
+   * Replaces one of three members, and then starts the added member beside the former members and
+   * two storage nodes, all with disks and options from before the change. A former member may be
+   * empty instead. The operator then does what the refusal says.
+   */
+  void runRollbackBesideAddedMember() {
+    simulation.operator.healCluster();
+    catalog.isCalledByClients = member -> !hasOtherCluster(member);
+    List<NodeAddress> addresses =
+        shuffle(catalog.members).stream().map(member -> member.address).toList();
+    List<NodeAddress> former = addresses.subList(0, 3);
+    changeMembers(former);
+    healCluster();
+    copyDisks();
+    DiskCopies old = copies.getFirst();
+    changeMembers(addresses.subList(1, 4));
+    healCluster();
+    stopCluster();
+    for (NodeAddress address : former) {
+      Member member = catalog.getMember(address);
+      member.disk = old.memberDisks().get(catalog.members.indexOf(member));
+    }
+    if (random.nextBoolean()) {
+      catalog.getMember(simulation.chooseElement(former)).disk = catalog.createEmptyDisk();
+    }
+    former.forEach(address -> restartWithOption(catalog.getMember(address), former));
+    Member added = catalog.getMember(addresses.get(3));
+    correctOption(added);
+    catalog.recoverMember(added);
+    rollBackTwoNodes(old).forEach(SimulatedStorageNode::start);
+    simulation.nodes.forEach(node -> node.catalogMembers = former);
+    simulation.runSteps(MAX_HEALING_STEPS);
+
+    former.forEach(address -> catalog.getMember(address).stop());
+    for (NodeAddress address : former.subList(1, 3)) {
+      catalog.getMember(address).disk = catalog.createEmptyDisk();
+      correctOption(catalog.getMember(address));
+    }
+    simulation.nodes.forEach(SimulatedStorageNode::start);
+    if (!awaitLoads(MAX_HEALING_STEPS)) {
+      throw new AssertionError("the cluster does not heal" + simulation.operator.describeState());
+    }
+  }
+
   private void copyDisks() {
     copies.add(
         new DiskCopies(
@@ -111,12 +155,15 @@ final class MemberChangeSimulation {
   }
 
   private void changeMembers(int minMemberCount, int maxMemberCount) {
-    List<NodeAddress> previous = simulation.members;
-    List<NodeAddress> changed =
+    changeMembers(
         shuffle(catalog.members).stream()
             .limit(minMemberCount + random.nextInt(maxMemberCount - minMemberCount + 1))
             .map(member -> member.address)
-            .toList();
+            .toList());
+  }
+
+  private void changeMembers(List<NodeAddress> changed) {
+    List<NodeAddress> previous = simulation.members;
     simulation.trace.add("members " + listPorts(previous) + " -> " + listPorts(changed));
     for (Member member : catalog.members) {
       if (changed.contains(member.address) && !previous.contains(member.address)) {

@@ -29,6 +29,15 @@ class MemberChangeSimulationTest {
         .isThrownBy(run::runRollbackAcrossGrowth);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeedsWithThreeNodes")
+  void keepsLoadsAndHealsAfterARollbackBesideTheAddedMember(long seed) {
+    MemberChangeSimulation run = new MemberChangeSimulation(seed, false);
+    assertThatNoException()
+        .as(() -> run.simulation.trace.toString())
+        .isThrownBy(run::runRollbackBesideAddedMember);
+  }
+
   /** Two old storage disks are a read quorum only among three. */
   static LongStream listSeedsWithThreeNodes() {
     return LongStream.iterate(0, seed -> seed + 1)

@@ -8,6 +8,7 @@ import dev.skipline.catalog.raft.LeaderLog;
 import dev.skipline.catalog.raft.LogId;
 import dev.skipline.catalog.raft.LogRank;
 import dev.skipline.catalog.raft.MemberStatus;
+import dev.skipline.catalog.raft.RecentCallers;
 import dev.skipline.catalog.raft.RecoveryFloor;
 import dev.skipline.catalog.raft.RecoveryStep;
 import dev.skipline.catalog.state.CatalogState;
@@ -51,6 +52,7 @@ final class SimulatedGroup {
   final class Member {
     final NodeAddress address;
     Announcements announcements = simulation.createAnnouncements();
+    RecentCallers callers = simulation.createCallers();
     List<NodeAddress> configuredMembers;
     Disk disk = createEmptyDisk();
     final List<Disk> oldDisks = new ArrayList<>();
@@ -79,6 +81,7 @@ final class SimulatedGroup {
       if (!isRunning) {
         isRunning = true;
         announcements = simulation.createAnnouncements();
+        callers = simulation.createCallers();
         if (getVoterSets().equals(List.of(List.of(address)))
             && usesLogIds()
             && !trustsStoredMembers()) {
@@ -286,6 +289,8 @@ final class SimulatedGroup {
     List<NodeAddress> configured =
         trustsStoredMembers() ? member.getVoterSets().getFirst() : member.configuredMembers;
     Map<NodeAddress, MemberStatus> statuses = collectStatuses(member, configured);
+    MemberStatus own = requireNonNull(statuses.get(member.address));
+    statuses.keySet().forEach(other -> getMember(other).callers.recordCall(member.address, own));
     switch (RecoveryStep.chooseStep(member.address, statuses, configured, member.floor != null)) {
       case RecoveryStep.Wait _ -> {
         if (simulation.oldRule == OldRule.FOUNDING_WITHOUT_ALL_MEMBERS) {

@@ -199,6 +199,17 @@ final class SimulatedLeader implements LeaderLog {
   }
 
   @Override
+  public Map<NodeAddress, List<NodeAddress>> findGreaterLogs() {
+    return member.callers.findGreaterLogs(member.getStatus());
+  }
+
+  /** The model has no delay, so a schedule that depends on a call makes it first. */
+  @Override
+  public boolean isDiscoveryComplete() {
+    return true;
+  }
+
+  @Override
   public void reportSuccessors(List<List<NodeAddress>> memberSets) {
     member.successors = memberSets;
   }

@@ -2,6 +2,7 @@ package dev.skipline.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.rpc.ClusterSecret;
 import dev.skipline.rpc.NodeAddress;
@@ -48,7 +49,12 @@ class RaftTransportTest {
     try (RpcClient rpc = new RpcClient(SECRET);
         RaftMember member =
             new RaftMember(
-                config.address(), config.catalogMembers(), directory, new LogId(0, 1), rpc)) {
+                config.address(),
+                config.catalogMembers(),
+                directory,
+                new LogId(0, 1),
+                rpc,
+                new RecentCallers(Ticker.systemTicker()))) {
       // A member below its floor accepts appends, but does not campaign.
       member.getTransport().setFloor(new RecoveryFloor(0, TermIndex.valueOf(9, 9), true));
       var first = startAppend(member, 1, 1);

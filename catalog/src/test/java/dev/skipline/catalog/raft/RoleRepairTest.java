@@ -2,6 +2,7 @@ package dev.skipline.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import dev.skipline.rpc.ClusterSecret;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
@@ -39,7 +40,12 @@ class RoleRepairTest {
         RpcServer voter = new RpcServer(SECRET);
         RaftMember member =
             new RaftMember(
-                SELF, List.of(SELF, startVoter(voter, voteRequest)), directory, LOG_ID, rpc)) {
+                SELF,
+                List.of(SELF, startVoter(voter, voteRequest)),
+                directory,
+                LOG_ID,
+                rpc,
+                new RecentCallers(Ticker.systemTicker()))) {
       // A directory at the path of the temporary file fails each write of the term.
       Path temporaryPath = directory.resolve(LOG_ID + "/current/raft-meta.tmp");
       Files.createDirectories(temporaryPath.resolve("child"));
@@ -89,7 +95,13 @@ class RoleRepairTest {
         .addPeers(RaftSettings.toPeer(onlyVoter).getRaftPeerProto());
     new RaftDirectory(directory).raiseToFirstTerm(LOG_ID);
     new ConfigurationFile(directory.resolve(LOG_ID + "/current")).writeEntry(entry.build());
-    return new RaftMember(SELF, List.of(SELF, onlyVoter), directory, LOG_ID, rpc);
+    return new RaftMember(
+        SELF,
+        List.of(SELF, onlyVoter),
+        directory,
+        LOG_ID,
+        rpc,
+        new RecentCallers(Ticker.systemTicker()));
   }
 
   /** The voter grants every pre-vote, and counts down {@code voteRequest} at a real request. */
