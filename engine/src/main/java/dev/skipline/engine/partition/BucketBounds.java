@@ -85,7 +85,8 @@ public final class BucketBounds {
     }
   }
 
-  private void addWeight(int bucket, float weight) {
+  /** {@code weight} may have been rounded to nearest. */
+  public void addWeight(int bucket, float weight) {
     bounds[bucket] = (bounds[bucket] + weight) * ROUND_UP;
   }
 

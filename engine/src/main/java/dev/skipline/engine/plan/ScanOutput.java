@@ -3,10 +3,12 @@ package dev.skipline.engine.plan;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.LongVector;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a scan computes from its matching rows. Expressions refer to stored column IDs. */
 public sealed interface ScanOutput {
@@ -180,10 +182,20 @@ public sealed interface ScanOutput {
    * Serialized {@code BucketBounds} of a LONG {@code weight} by {@code keys}.
    *
    * @param nullsFirst whether a NULL weight counts as infinite instead of 0
+   * @param runs null for buckets by a hash of all keys
    */
   @Tag(5)
-  record GroupBounds(List<Expression> keys, Expression weight, boolean nullsFirst, int bucketCount)
+  record GroupBounds(
+      List<Expression> keys,
+      Expression weight,
+      boolean nullsFirst,
+      int bucketCount,
+      @Nullable RunBuckets runs)
       implements ScanOutput {
+    public boolean countsRows() {
+      return weight.equals(new Expression.Constant(1L, DataType.BIGINT));
+    }
+
     @Override
     public Stream<Expression> streamExpressions() {
       return Stream.concat(keys.stream(), Stream.of(weight));
@@ -195,7 +207,8 @@ public sealed interface ScanOutput {
           PlanExpressions.mapExpressions(keys, mapper),
           mapper.apply(weight),
           nullsFirst,
-          bucketCount);
+          bucketCount,
+          runs);
     }
   }
 

@@ -29,6 +29,7 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
 
   private final Random random = new Random(SEED);
   private DifferentialSession session;
+  private int windowCount;
 
   /** A day has enough rows for several buckets and ranges, one heavy key, and NULL keys. */
   @BeforeEach
@@ -77,6 +78,38 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
     assertThat(session.listProjections(sql.formatted("kind = 1"))).containsExactly("by_visitor");
     assertThat(session.listProjections(sql.formatted("device IN (5, 7)"))).isEmpty();
     session.executeOnBoth("DROP TABLE visits");
+  }
+
+  @Test
+  void slidingWindowScansOnlyItsEdgesOnceItsInnerDaysAreCached() throws Exception {
+    loadRows(6, 120_000);
+    session.executeInEveryMode("SET skipline.distribution = always");
+    for (String template : TEMPLATES.subList(0, 5)) {
+      // The second query fills the entry, and the third reads it.
+      session.explainAnalyze(Mode.CACHED, createSlidingQuery(template));
+      session.explainAnalyze(Mode.CACHED, createSlidingQuery(template));
+      session.compareOutcomes(createSlidingQuery(template), Mode.CACHED);
+    }
+    session.executeOnBoth("DELETE FROM calls WHERE at::date = '2024-11-04' AND seconds = 11");
+    session.compareOutcomes(createSlidingQuery(TEMPLATES.getFirst()), Mode.CACHED);
+    loadRows(6, 6000);
+    session.compareOutcomes(createSlidingQuery(TEMPLATES.getFirst()), Mode.CACHED);
+    // A merge of parts starts a new entry.
+    long uncachedBytes =
+        session.measureBytesRead(Mode.UNCACHED, createSlidingQuery(TEMPLATES.getFirst()));
+    long cachedBytes = uncachedBytes;
+    for (int attempt = 0; attempt < 30 && 3 * cachedBytes >= 2 * uncachedBytes; attempt++) {
+      cachedBytes = session.measureBytesRead(Mode.CACHED, createSlidingQuery(TEMPLATES.getFirst()));
+    }
+    assertThat(cachedBytes).isPositive().isLessThan(uncachedBytes * 2 / 3);
+  }
+
+  /** Returns a query whose time window has three whole days, and that no earlier query had. */
+  private String createSlidingQuery(String template) {
+    return template.replace(
+        "$w",
+        "at >= timestamp '2024-11-02 01:00' + %d * interval '1 second' AND at < '2024-11-06 13:00'"
+            .formatted(++windowCount));
   }
 
   @Test
