@@ -1,6 +1,6 @@
 # N311: K1 also occurs while the added member runs
 
-**Open. Found by** a model, as a tester, on processes. `RemovedMemberTest.formerMembersServeTheirOldStateBesideTheRunningAddedMember` is an expected failure.
+**Found by** a model, as a tester, on processes. `RemovedMemberTest.formerMembersRefuseToServeBesideTheRunningAddedMember` and a schedule of `MemberChangeSimulationTest` cover it.
 
 **Trigger.** The members went ABC → ABD, and three more inserts were acknowledged. A, C and two storage nodes returned with their disks and options of before the change,
 B with an empty disk, and the third holder was down. D ran with its current log. [K1](K1-no-witness.md) was stated only for added members that are down.
@@ -11,16 +11,27 @@ current log to `raft-superseded`, although the manual said that the current memb
 **Cause.** A member asks those of its option and those that they name. Nobody names D, and D's own status requests carry nothing that the others weigh. Once the old log
 has a command of its new generation, it outranks D's. `findMajorityLog` lets an unlisted member join a log that a majority of its own log's members have, which is meant for a removed member. A and B are such a majority.
 
-| Option | Verdict |
-|---|---|
-| A member that its own log lists never joins a log that omits it | D would keep its log in `raft`, but the old state would still be served. Not built. |
-| Founders and verifiers also ask every member that has asked them | It would refuse this case if D starts in time, and is the likely fix. It changes the rules that the simulation checks, and was found too late for that. Not built. |
+## The fix
 
-The loss needs five old or empty disks at once. An updated `--catalog` on one running storage node made the catalog refuse in the similar last sequence below.
+| Change | Reason |
+|---|---|
+| A member that its own log lists never joins a log that omits it | It cannot tell a missed removal from a rollback of the others. A removed member that missed its removal now waits, as the manual already said. |
+| A member without a leader sends its status with its requests, and a verification fails beside a caller with later commands | A founding is not the only way to serve: three old disks resume their log without one. The verification follows both. |
+| With a holder absent, a member verifies nothing in its first 3 s | Otherwise the result depends on which call arrives first. Such a cold start takes up to 3 s longer. |
+
+- **Not chosen: founders ask every caller**, the first guess. It misses the resumed log.
+- **Not chosen: refusing any log that diverges from a caller's.** After a restore, every former member's log diverges, so a forgotten process would stop a working cluster.
+- **Wrong guess:** the refusal first told the operator to restart the old members with a current `--catalog`. In 11 of 40 seeds that did not heal: three old disks had elected a leader
+  under the same log ID, whose term outranked the added member's. It now says to start them with empty directories, which healed in all 40.
+
+**Remaining.** An added member that starts after the old state was verified keeps its log, but does not stop the service: the old log then has later commands.
+`addedMemberThatStartsLateKeepsItsLogBesideTheServedOldState` is an expected failure. By reasoning, the same holds for added members that have a leader of their own, or know no former member's address, since they make no call.
+
+The loss needed five old or empty disks at once. An updated `--catalog` on one running storage node made the catalog refuse in the similar last sequence below.
 
 ## Sequences
 
-One run each, on an overloaded machine. x, y and z are the storage nodes; x and y always return with old disks. A probe is a `count(*)`, which is stale if it differs from the acknowledged rows.
+Before the fix; one run each, on an overloaded machine. x, y and z are the storage nodes; x and y always return with old disks. A probe is a `count(*)`, which is stale if it differs from the acknowledged rows.
 
 | Change | Return | Stale probes | After all current nodes returned |
 |---|---|---|---|

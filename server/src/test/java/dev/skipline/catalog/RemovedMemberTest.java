@@ -159,7 +159,7 @@ class RemovedMemberTest {
     assertThat(directory.resolve(REPLACEMENT).resolve("raft-superseded")).doesNotExist();
   }
 
-  /** An expected failure, but for the kept log: see journal/bugs/K1-no-witness.md. */
+  /** An expected failure: see journal/bugs/N311-running-added-member-is-ignored.md. */
   @Test
   void addedMemberThatStartsLateKeepsItsLogBesideTheServedOldState() throws Exception {
     rollBackAcrossReplacement();
