@@ -189,6 +189,20 @@ class RecoveryStepTest {
         .isNotInstanceOf(RecoveryStep.JoinLog.class);
   }
 
+  /** The former members have founded a log from disks of before the change, and served it. */
+  @Test
+  void addedMemberKeepsItsLogBesideAGreaterOneThatOmitsIt() {
+    List<NodeAddress> former = MEMBERS.subList(0, 3);
+    List<NodeAddress> current = MEMBERS.subList(1, 4);
+    Map<NodeAddress, MemberStatus> statuses =
+        new HashMap<>(
+            Maps.toMap(former, _ -> createStatus(new LogId(2, 1), 50, List.of(former), true)));
+    statuses.put(current.getLast(), createStatus(new LogId(1, 1), 40, current));
+
+    assertThat(RecoveryStep.chooseStep(current.getLast(), statuses, current, false))
+        .isEqualTo(new RecoveryStep.Wait());
+  }
+
   @Test
   void outdatedLeaderJoinsOnlyALogThatListsIt() {
     NodeAddress leader = MEMBERS.get(1);
