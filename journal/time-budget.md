@@ -173,3 +173,7 @@ lacked AVX-512. The backfill took 13 minutes. The runs followed each other from 
 
 The question: with builds in the order of demand, fewer pings and a smaller fan-out, is the subscriber index built within minutes on 300 nodes, what rate does the blend then hold,
 are its answers right, and does a load commit in time beside it?
+
+## The half slice on the final code
+
+The question: what is the highest rate that holds, are its answers right, and what do a killed node, a paused node and a catalog election cost at peak traffic? No fault had been injected on many machines.
