@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,8 +111,10 @@ class CpuSchedulerTest {
         () ->
             new Cancellation()
                 .callBound(() -> {
-                  for (int page = 0; page < 10; page++) {
+                  // The slice can lack its core for a tick, so the pages span many ticks.
+                  for (int page = 0; page < 200 && account.getCpuWait().getNanos() == 0; page++) {
                     CpuScheduler.beginWait();
+                    LockSupport.parkNanos(1_000_000);
                     CpuScheduler.endWait();
                     Cancellation.checkCurrent();
                   }

@@ -34,6 +34,8 @@ final class FragmentScheduler {
    */
   <T> T runTask(NodeTask task, BiFunction<Cancellation, MemoryBudget, T> work) {
     FragmentQueue.Ticket ticket;
+    // Read under the monitor, since a preempted task can free its slot before this thread waits.
+    boolean isAdmitted;
     synchronized (this) {
       ticket =
           queue.addTicket(
@@ -43,11 +45,15 @@ final class FragmentScheduler {
               task.getAccount().getAgeStartNanos(),
               () -> CpuScheduler.getShared().isInteractive(task.getAccount()),
               System.nanoTime());
+      isAdmitted = ticket.getAttempt().admission().isDone();
     }
     try {
       while (true) {
         FragmentQueue.Attempt attempt = ticket.getAttempt();
-        awaitAdmission(attempt, task);
+        task.getCancellation().throwIfCanceled();
+        if (!isAdmitted) {
+          awaitAdmission(attempt, task);
+        }
         try {
           return runAttempt(attempt, task, work);
         } catch (SqlException failure) {
@@ -58,6 +64,7 @@ final class FragmentScheduler {
         }
         synchronized (this) {
           queue.restartTicket(ticket, System.nanoTime());
+          isAdmitted = ticket.getAttempt().admission().isDone();
         }
       }
     } finally {
@@ -68,10 +75,6 @@ final class FragmentScheduler {
   }
 
   private void awaitAdmission(FragmentQueue.Attempt attempt, NodeTask task) {
-    task.getCancellation().throwIfCanceled();
-    if (attempt.admission().isDone()) {
-      return;
-    }
     WaitTimer timer = task.getAccount().getAdmissionWait();
     timer.beginWait();
     try {
