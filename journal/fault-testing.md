@@ -286,3 +286,66 @@ later ones merged in partitions. The tree accepts held bytes in proportion to th
 | 5, 18 | 3 | 3 | 7 | 2,272 | 15 (0) | 2 | 0 | 0 |
 
 The third was stopped in the final waits too, and showed [N312](bugs/N312-advisor-rebuilds-a-redundant-rollup.md). So no trial has passed those waits.
+
+## The final record of 0.2.0
+
+Another model, which wrote neither the server nor the harness, ran this once at `a7984049`. The 25 nodes and the clients shared 16 cores of a machine
+at a load average of up to 177, so latencies mean little. The run took 8 min 42 s.
+
+```sh
+bin/skipline bench faults --output-directory DIR --seed 46 \
+  --extended --catalog-members 5 --storage-nodes 18 --bulk-rows 1000000 --rate 60 \
+  --scenarios back_up_and_restore,kill_catalog_minority,isolate_catalog_minority,kill_two_storage_nodes,pause_storage_nodes,partition_storage_nodes,wipe_and_roll_back_storage,corrupt_storage,kill_most_storage_nodes,kill_broker,kill_all,isolate_zone,pause_leader,roll_back_quorum,roll_back_whole_catalog,restore_catalog,lose_learned_files,mixed
+```
+
+It exited with 0, after the final scans and the waits for placement, garbage collection and erasures:
+
+```text
+39 faults, 383 acknowledged writes, 18155 checked queries, 1864 failed queries: 0 violations
+```
+
+| Subject | Counts |
+|---|---|
+| Further acknowledged changes, on the second table | 177: 35 `COPY`, 37 `INSERT`, 26 overwrites, 5 `TRUNCATE`, 45 `DELETE`, 6 `DELETE … WITH PURGE`, 17 `CREATE TABLE AS`, 6 `INSERT … SELECT` |
+| Failed queries | 1,836 connection errors, in `kill_all` (1,463) and `kill_broker` (373); 28 with `58000` in `kill_most_storage_nodes` |
+| Learning, at least | 2,137 `learned_queries`, 887 `learned_index_queries`, 814 `learned_after_changes` |
+| Distribution, at least | 116 `distributed_merges`, 134 `work_stealing_queries`, 269 `hedged_queries`; **0 `combined_groupings`** |
+| Backup | 12 `restored_backup_queries`; nodes were killed during both `create` and `restore` |
+| Longest answer and recovery | 16.5 s after `kill_all`; 31.3 s after `corrupt_storage`. The 23.3 s that the summary shows for the backup is the duration of `create`. |
+
+**Not covered.** No grouping took the merge tree, so the guess that twice the rows would help was wrong, and this record says nothing about the tree.
+The other 19 scenarios were left out for time, among them full disks and `interrupt_drain`. No members changed.
+
+**N312 did not recur.** The advisor made 92 choices and dropped 10 rollups as redundant, all while queries ran or within seconds of the last. It then logged nothing,
+with learning on, until the run ended. Its cause was not fixed, so it stays open.
+
+**Planted errors.** The 56 cases of `ChangeCheckerTest` and the 54 of `HistoryCheckerTest` pass. A copy of this history was given five errors: one flipped
+checksum bit on each table, a restored answer without one row, a stale answer, and an acknowledged load that no answer has. The checker reported each.
+The stale answer's violations filled the printed list, so two of the errors were confirmed on a copy with 54 of the reads.
+
+### Review of the fix of N311
+
+The same model read `0228d5e4`. Nothing in this section was run.
+
+| Question | Finding |
+|---|---|
+| Can it lose a load? | No case was found. It adds two refusals and removes one reason to set a log aside. `admin restore` does not bypass the refusal while a holder is down, since it needs every holder or `--accept-data-loss`. It does not consult the callers, so with all three holders rolled back it would install the old state. |
+| Can it block a restart? | With a holder down, a new process waits up to 3 s; the maintenance loop repeats the verification. A caller counts only if it is no voter, names other members and has later commands, and is forgotten after 10 s. A member that missed its removal now waits until its directory is emptied, which the protocol's limits state. |
+| Can it block a restore? | An empty catalog is exempt, and the restored log's generation is the wall clock, so it outranks the former members' logs. If the new members' clocks precede the founding of the old log, a former member that still runs causes a refusal until it is stopped; the message names it. |
+| Can it break an upgrade from `b457c9a`? | No case was found. The caller is field 1000, a hint, which that release's decoder skips. A member of that release sends none, so it is protected only once it is upgraded. `RollingUpgradeTest` checks the skipping of hints with a patched current build; the two releases were not run together. |
+
+### Review of the tests that changed with their code
+
+From `67429c3b` to `a7984049`, by reading.
+
+| Test | As strict as before? |
+|---|---|
+| `AdmissionTest` | Yes. One case became four. Short statements, the other resource, exports and bursts are still admitted, and the majority of nodes is checked at 6 and 7 of 12. The return to an idle cluster is now asserted only for a statement that would time out. |
+| `RunQueueTest` | Yes, with four more cases. One expected order changed with the policy: a statement of unknown size that has used 81 ms now precedes new ones of 100 ms. The order is still compared exactly. |
+| `OverloadDetectorTest`, now `BacklogTest` | Nearly. Four of its six cases have a counterpart there, and the refusal of running statements is in `AdmissionTest`. The cutoff's decay went with the detector's state; `StorageOverloadTest` is unchanged and checks the recovery. The sixth, a paused node, is covered by the majority rule alone: no test names `Backlog.MIN_SERVICE_SHARE`, which replaces that guard on the node, or calls `findDiskOverload`. |
+| `RemovedMemberTest` | Yes. Two cases were added, and the others keep their assertions. The new expected failure checks `raft-superseded` once, after the start, so it would miss a later move. |
+| `RepositoryRaceTest` | Stricter. The expected failure of N303 now requires the intact backup, and one case was added. |
+| The users of `startWithSingleMember`, also through `SharedCluster` and `DifferentialTestBase` | Yes. None kills, pauses or restarts a node. One expectation changed, from 7 nodes to 5 in `DriverTest`. They no longer exercise replication among members, which they never asserted. |
+| `CpuSchedulerTest`, in `3f27dbe7` | Looser in time only. The assertion is unchanged and fails if the thread never queues, but it now has 200 pages of 1 ms instead of 10 without a delay. |
+
+`3f27dbe7` also makes `FragmentScheduler` read a task's admission under the monitor. That changes only whether the wait is counted: a task that is admitted meanwhile leaves the wait at once, and cancellation is still checked before each attempt.

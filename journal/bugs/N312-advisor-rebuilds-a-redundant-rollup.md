@@ -6,3 +6,5 @@ After the last query, the advisor chose a rollup of four days, built it, dropped
 three and a half minutes until the run was stopped. No answer was wrong. The harness's final waits for placement and garbage collection had not ended by then, presumably because of the new files.
 
 Presumably `RollupSelector` finds a saving for a candidate that `findRedundant` denies once it is built. That was not examined, and neither was whether it occurs at the default threshold.
+
+It did not recur in the [final record](../fault-testing.md#the-final-record-of-020), at seed 46, where 10 of 92 choices were dropped as redundant and the advisor stopped choosing after the last query.
