@@ -314,7 +314,7 @@ It exited with 0, after the final scans and the waits for placement, garbage col
 | Longest answer and recovery | 16.5 s after `kill_all`; 31.3 s after `corrupt_storage`. The 23.3 s that the summary shows for the backup is the duration of `create`. |
 
 **Not covered.** No grouping took the merge tree, so the guess that twice the rows would help was wrong, and this record says nothing about the tree.
-The other 19 scenarios were left out for time, among them full disks and `interrupt_drain`. No members changed.
+The other 18 scenarios were left out for time, among them full disks and `interrupt_drain`. No members changed.
 
 **N312 did not recur.** The advisor made 92 choices and dropped 10 rollups as redundant, all while queries ran or within seconds of the last. It then logged nothing,
 with learning on, until the run ended. Its cause was not fixed, so it stays open.
