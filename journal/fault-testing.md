@@ -316,8 +316,15 @@ It exited with 0, after the final scans and the waits for placement, garbage col
 **Not covered.** No grouping took the merge tree, so the guess that twice the rows would help was wrong, and this record says nothing about the tree.
 The other 18 scenarios were left out for time, among them full disks and `interrupt_drain`. No members changed.
 
-**N312 did not recur.** The advisor made 92 choices and dropped 10 rollups as redundant, all while queries ran or within seconds of the last. It then logged nothing,
-with learning on, until the run ended. Its cause was not fixed, so it stays open.
+**A second, short run** covered the one later change to the server, at `3f27dbe7`: `--seed 47`, the default of 500,000 bulk rows, and
+`--scenarios interrupt_drain,pause_storage_nodes,kill_two_storage_nodes`. It also passed the final waits, with 25 changes on the second table and no merge tree:
+
+```text
+7 faults, 71 acknowledged writes, 4070 checked queries, 0 failed queries: 0 violations
+```
+
+**N312 is still present, but did not go on without end.** At seed 46 the advisor made 92 choices and dropped 10 rollups as redundant, all while queries ran or within seconds of the last. It then logged nothing,
+with learning on, until the run ended. At seed 47 it chose a rollup of the trial's size three times in 7 s, and dropped each within 2 s.
 
 **Planted errors.** The 56 cases of `ChangeCheckerTest` and the 54 of `HistoryCheckerTest` pass. A copy of this history was given five errors: one flipped
 checksum bit on each table, a restored answer without one row, a stale answer, and an acknowledged load that no answer has. The checker reported each.

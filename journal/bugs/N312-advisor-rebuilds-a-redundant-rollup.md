@@ -7,4 +7,4 @@ three and a half minutes until the run was stopped. No answer was wrong. The har
 
 Presumably `RollupSelector` finds a saving for a candidate that `findRedundant` denies once it is built. That was not examined, and neither was whether it occurs at the default threshold.
 
-It did not recur in the [final record](../fault-testing.md#the-final-record-of-020), at seed 46, where 10 of 92 choices were dropped as redundant and the advisor stopped choosing after the last query.
+In the [final record](../fault-testing.md#the-final-record-of-020), the cycle repeated three times under traffic at seed 47 and then stopped. It did not occur on the idle cluster there or at seed 46.
