@@ -174,6 +174,34 @@ lacked AVX-512. The backfill took 13 minutes. The runs followed each other from 
 The question: with builds in the order of demand, fewer pings and a smaller fan-out, is the subscriber index built within minutes on 300 nodes, what rate does the blend then hold,
 are its answers right, and does a load commit in time beside it?
 
+The sizes and the data seed are those of the first table, so this is again an eighth of production's cores. Commit 0a6b254 loaded the rows and learned for nine minutes. All nodes then restarted on
+e6775d9, which ran the blend at 150, 300 and 600 queries/s, each once, on the tuning templates. Afterwards 82 fresh queries had the answers of `skipline.pruning = off`, and none differed.
+
+| | Backfill | Blend, 300 queries/s, 150 s | Blend, 600 queries/s, 90 s |
+|---|---|---|---|
+| **Result** (second run) | 433 s (519) | 0.2% timed out; short p99 1.9 s. 1,114 storage CPU ms per answer with builds; the queries alone 355 | 0.5% timed out (25% failed); short p99 4.1 s. 614 ms; the queries alone 387 |
+| **Limit** | About 310 s | 8 ms; 39 CPU ms | 8 ms; 46 CPU ms |
+| How it was counted | As in the first table | Four round trips. The mean query read 0.19 GB, at an assumed 5 GB/s a core | 0.23 GB |
+| **Half, 90%, last** | 277, 334 and 433 s | 102 ms typical, 6.8 s in the slowest 1% | 150 ms typical (479), 9.3 s in the slowest 1% |
+| **Up to 90%:** a query's mean time | | 127 ms: network and event loops 47, running on the slowest node 27, catalog 23, another statement's result 15, broker 7, node queue 5, disk 2 | 203 ms: 71, 20, 61, 24, 12, 14 and 2 |
+| Storage machines: scans and exchange tasks; builds and loads; GC and compilation | | 19%; 19%; 7% | 38%; 4%; 5% |
+| Sending: RPC threads and tunnels | 8% | 14% | 11% |
+| Waiting for the disk | 0.4% | Under 0.3% | Under 0.3% |
+| Waiting for the host's CPU | 8% | 10% | 8% |
+| Idle, waiting for | 53%: the brokers' links | 19%: arrivals | 24%: arrivals, and the slowest node of each stage |
+| Brokers: busy; waiting for the host's CPU | 34%; 10% | 32%; 14% | 57%; 11% |
+| **Why the last were last** | No attempt failed. A third of the last 30 loaders used one broker. | More work: the slowest 1% used 10 CPU s and 246 nodes each, and waited 3.3 s in node queues. | The same, with 1.7 s for an identical query. Aggregates of per-subscriber aggregates were 187 of the 273 timeouts. |
+
+The subscriber index had 16 days after six minutes, and its lookups contacted 3.6 nodes instead of 297. The mean query contacted 47 nodes instead of 110 to 130. The busiest node used 1.15 and 1.18 times the mean CPU.
+A load of 10M rows took 22 to 51 s beside the traffic. No catalog leader resigned. Learned data reached 587 GB a replica. Brokers took 35 ms a query, against 11 on the half slice.
+
+### What stands in the way
+
+1. **A query's own CPU time is eight to nine times the limit of its bytes.** The costliest 1% take about half of it: per-subscriber groupings, exact distinct counts and drill-down, at several ns a row.
+2. **Round trips are slow under load.** The catalog read and the network are two thirds of a typical query at 600 queries/s, although the catalog's machines were at most 35% busy. Brokers lost up to 30% of their CPU to their hosts.
+   Starting a statement on the cached state, and confirming its version meanwhile, would hide the read.
+3. **A cold cluster is overloaded for minutes.** At 100 queries/s with nothing learned, 19% failed in the first 30 s and under 1% after 150 s.
+
 ## The half slice on the final code
 
 The question: what is the highest rate that holds, are its answers right, and what do a killed node, a paused node and a catalog election cost at peak traffic? No fault had been injected on many machines.
