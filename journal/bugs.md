@@ -176,7 +176,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N232, N237 | fixed with K5 | StringTypeDifferentialTest (seen failing) | pass | |
 | N233 | fixed | StringTypeDifferentialTest, SessionSemanticsTest (seen failing) | pass | |
 | N280 | fixed, except on old nodes during a rolling upgrade | LoadRerunTest (seen failing), BlankInputTest (one expected failure) | none | |
-| N281 | [fixed](bugs/N281-key-spellings-and-quoted-keywords.md), except for two keys that fold alike (one expected failure) | GroupKeyDifferentialTest, SqlFeatureDifferentialTest (seen failing) | pass | |
+| N281 | [fixed](bugs/N281-key-spellings-and-quoted-keywords.md), except for some pairs of spellings of one key (one expected failure) | GroupKeyDifferentialTest, SqlFeatureDifferentialTest (seen failing) | pass | |
 | N282 | fixed | FailureDetectorTest (seen failing) | none | |
 | N290 | fixed: expressions are timed on a sample, and a build that far exceeds its prediction is stopped. A model tester found it. | LearningTest | none | |
 | N300 | [fixed](bugs/N300-unsent-shuffle-responses.md) | ResponseWindowTest | not rerun | |
@@ -185,6 +185,11 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | K36 | [fixed](backups.md) | BackupStateTest, RestoreHistoryTest (seen failing), BackupTest | none | only an unused cluster accepts such a backup |
 | Ten faults of unreleased backups | [fixed](backups.md#faults-of-this-code) | RepositoryRaceTest, BackupProtocolTest, StoreLocationTest (seen failing; two faults have no test) | none | a few more listings per command |
 | N302 | [fixed](per-key-work.md): a distinct count merged by value was too low after a node died and the repeated scan spilled. A model found it by reading. | StageRecoveryTest (seen failing) | none | |
+| N310 | [fixed](bugs/N310-compressed-rerun-without-suffix.md), with a remainder under K8 | CompatibilityTest (seen failing), UnrecognizedRerunTest (expected failure) | none | |
+| N311 | fixed; an added member that starts late belongs to K1 | MemberChangeSimulationTest (seen failing), RemovedMemberTest, RecoveryStepTest | none | up to 3 s at a start without a marker holder |
+| N312 | [open](bugs/N312-advisor-rebuilds-a-redundant-rollup.md) | none | none | |
+| N330 to N335 | [fixed](delete-check.md) before `DELETE` was released | DeleteTest, LiteralsTest, QueryLogTest, IndexSelectorTest (seen failing) | none | |
+| E1 | [open](erasure.md): literals of learned rollups stay in the catalog's log | ErasureTest (expected failure) | none | |
 | N303 | [fixed](backups.md); a model found it in review | RepositoryRaceTest | none | |
 | K1 | fixed, except for two [undetectable rollbacks](bugs/K1-no-witness.md) | MemberChangeSimulationTest, RemovedMemberTest (both seen failing; two expected failures), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |

@@ -27,7 +27,8 @@ class BlankInputTest {
   @Test
   void repeatedHeaderBesideBlankRowsCountsAsContent() throws IOException {
     assertThat(hasContent("a,b\n,\na,b\n"))
-        .as("N280 no longer fails: invert this assertion, and update its known issue in README.md")
+        .as(
+            "N280 no longer fails: invert this assertion, and update its row in docs/known-issues.md")
         .isTrue();
   }
 

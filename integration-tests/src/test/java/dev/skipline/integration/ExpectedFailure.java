@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a {@code @Test} that shows a known issue of the README. It passes only if it throws an
+ * Marks a {@code @Test} that shows a known issue of the manual. It passes only if it throws an
  * {@link AssertionError}, so it reports both a fixed bug and any other exception.
  */
 @Target(ElementType.METHOD)
@@ -37,7 +37,7 @@ public @interface ExpectedFailure {
         return;
       }
       throw new AssertionError(
-          bugId + " no longer fails: remove @ExpectedFailure and its known issue in README.md");
+          bugId + " no longer fails: remove @ExpectedFailure and its row in docs/known-issues.md");
     }
   }
 }

@@ -196,7 +196,7 @@ class RemovedMemberTest {
   /** The correct outcome is a refusal, or a state that has the table. */
   private void assertKnownLoss() {
     assertThat(readTableNames(TIMEOUT))
-        .as("K1 no longer fails: assert the refusal, and remove its known issue in README.md")
+        .as("K1 no longer fails: assert the refusal, and remove its row in docs/known-issues.md")
         .doesNotContain("acknowledged");
   }
 

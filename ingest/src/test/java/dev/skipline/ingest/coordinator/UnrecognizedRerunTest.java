@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
  */
 class UnrecognizedRerunTest {
   private static final String FIXED =
-      "K8 no longer fails: assert the refusal, and update its known issue in README.md";
+      "K8 no longer fails: assert the refusal, and update its row in docs/known-issues.md";
   private static final Map<String, String> DEFAULTS = Map.of("format", "csv", "timezone", "UTC");
 
   @Test
