@@ -49,6 +49,9 @@ public final class CatalogBenchmark implements Callable<Integer> {
       description = "Times to kill, and to pause, the leader.")
   int failoverCount = 5;
 
+  @Option(names = "--catalog-heap", paramLabel = "SIZE", description = "Heap of each catalog member.")
+  String catalogHeap = "2g";
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     checkArgument(
@@ -59,7 +62,7 @@ public final class CatalogBenchmark implements Callable<Integer> {
     Path directory = Files.createTempDirectory("skipline-catalog-");
     LocalCluster cluster =
         LocalCluster.configure(
-            directory, new ClusterOptions(3, 1, 0, 0, List.of("-Xmx1g"), List.of()));
+            directory, new ClusterOptions(3, 1, 0, 0, List.of("-Xmx" + catalogHeap), List.of()));
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() ->
@@ -82,11 +85,16 @@ public final class CatalogBenchmark implements Callable<Integer> {
       System.out.printf(
           "Registered %d nodes in %.0f ms%n", nodeCount, CatalogRun.getElapsedMillis(startNanos));
       run.measureCommits(loadCount);
+      run.commitLearnedDays();
+      run.measureDeletion();
+      run.commitLearnedDays();
+      run.measureSize();
       run.measureReads(600);
       run.measureReads(1800);
       run.measurePlanning();
       run.measureBrokerStart();
       run.measureFailovers(failoverCount);
+      run.measureRepair();
       run.measureRecovery();
     } finally {
       cluster.killNodes(cluster.listNodes());

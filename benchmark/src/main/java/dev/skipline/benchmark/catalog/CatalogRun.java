@@ -5,14 +5,18 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
+import dev.skipline.benchmark.catalog.PlanningBroker.Shape;
+import dev.skipline.benchmark.driver.Workers;
 import dev.skipline.benchmark.fault.Subprocesses;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogConnection;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.CommitSplitter;
 import dev.skipline.cli.client.ConnectionUrl;
 import dev.skipline.cli.local.LocalCluster;
 import dev.skipline.cli.local.LocalNode;
@@ -23,6 +27,9 @@ import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.server.node.Role;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.Table;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.sql.ResultSet;
@@ -35,63 +42,112 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The measurements of {@link CatalogBenchmark}, each printed as it ends. */
 final class CatalogRun implements AutoCloseable {
   private static final int BROKER_COUNT = 4;
-  private static final int REPORT_COUNT = 5;
+  private static final int WRITER_COUNT = 8;
+  private static final int MEASURED_LOAD_COUNT = 200;
   private static final int WEEK_HOURS = 7 * 24;
+  private static final int QUARTER_HOURS = 92 * 24;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(10);
 
   private final LocalCluster cluster;
   private final List<NodeAddress> members;
   private final RpcClient rpc;
   private final SyntheticLoads loads;
+  private final SyntheticLearning learning;
   private final List<CatalogClient> brokers;
   private long tableId;
   private int loadCount;
+  private final AtomicInteger deletionCount = new AtomicInteger();
 
   CatalogRun(LocalCluster cluster, List<NodeAddress> members, RpcClient rpc, SyntheticLoads loads) {
     this.cluster = cluster;
     this.members = members;
     this.rpc = rpc;
     this.loads = loads;
+ learning = new SyntheticLearning(loads.storage());
     brokers = Stream.generate(() -> new CatalogClient(rpc, members)).limit(BROKER_COUNT).toList();
   }
 
-  void measureCommits(int totalLoadCount) throws IOException {
+  /** Commits most loads concurrently, and measures the last ones alone. */
+  void measureCommits(int totalLoadCount) throws IOException, InterruptedException, SQLException {
     CatalogClient client = brokers.getFirst();
     client.changeSchema(new SchemaChange.CreateTable(SyntheticLoads.SCHEMA));
     tableId = readState(client).tables().firstEntry().getValue().schema().id();
-    for (int report = 1; loadCount < totalLoadCount; report++) {
-      List<Double> commitMillis = new ArrayList<>();
-      List<Double> readMillis = new ArrayList<>();
-      do {
-        commitMillis.add(commitLoad());
-        long startNanos = System.nanoTime();
-        checkAllLoadsVisible(brokers.getLast());
-        readMillis.add(getElapsedMillis(startNanos));
-      } while (loadCount < totalLoadCount * report / REPORT_COUNT);
-      System.out.printf(
-          "Up to load %d: commit %s; next read %s%n",
-          loadCount, formatLatencies(commitMillis), formatLatencies(readMillis));
+    loadCount = Math.max(0, totalLoadCount - MEASURED_LOAD_COUNT);
+    Workers.runTasks(WRITER_COUNT, loadCount, this::commitLoad);
+    List<Double> commitMillis = new ArrayList<>();
+    List<Double> readMillis = new ArrayList<>();
+    while (loadCount < totalLoadCount) {
+      commitMillis.add(commitLoad(loadCount++));
+      long startNanos = System.nanoTime();
+      checkAllLoadsVisible(brokers.getLast());
+      readMillis.add(getElapsedMillis(startNanos));
     }
-    CatalogState state = readState(client);
-    long startNanos = System.nanoTime();
-    int snapshotBytes = CatalogCodec.encodeRecord(CatalogSnapshot.of(state)).length;
     System.out.printf(
-        "%d chunks in %d segments; a snapshot of %d bytes is encoded in %.0f ms%n",
-        state.getTable(tableId).getParts(Projection.BASE_ID).getChunkCount(),
-        (long) loadCount * loads.segmentCount(),
-        snapshotBytes,
-        getElapsedMillis(startNanos));
+        "Up to load %d: commit %s; next read %s%n",
+        loadCount, formatLatencies(commitMillis), formatLatencies(readMillis));
+    client.changeSchema(SyntheticLearning.createProjections(tableId));
+  }
+
+  void commitLearnedDays() throws IOException, InterruptedException, SQLException {
+    Workers.runTasks(WRITER_COUNT, Math.ceilDiv(loadCount, 24), this::commitLearnedParts);
+  }
+
+  /** Deletes rows of every base part while reads arrive. That discards all learned parts. */
+  void measureDeletion() throws IOException {
+    CatalogClient client = brokers.getFirst();
+    Commit commit = loads.prepareDeletion(client.beginWrite(tableId), readState(client));
+    List<CatalogCommand> commands = CommitSplitter.splitCommit(commit);
+    long byteCount = commands.stream().mapToLong(command -> CatalogCodec.encodeRecord((Record) command).length).sum();
+    var reads = CompletableFuture.supplyAsync(() -> sendReads(600, Duration.ofSeconds(20)), Thread::startVirtualThread);
+    double millis = timeCommit(commit);
+    deletionCount.incrementAndGet();
+    System.out.printf(
+        "DELETE from %d parts: %d bytes in %d commands, committed in %.0f ms; reads meanwhile %s%n",
+        commit.removedParts().size(), byteCount, commands.size(), millis, formatLatencies(reads.join()));
+  }
+
+  void measureSize() {
+    long heapBytesBefore = measureLiveHeapBytes();
+    try (CatalogClient client = new CatalogClient(rpc, members)) {
+      CatalogState state = readState(client);
+      long heapBytes = measureLiveHeapBytes() - heapBytesBefore;
+      long startNanos = System.nanoTime();
+      int snapshotBytes = CatalogCodec.encodeRecord(CatalogSnapshot.of(state)).length;
+      double millis = getElapsedMillis(startNanos);
+      Table table = state.getTable(tableId);
+      List<Part> parts = table.partsByProjection().values().stream().flatMap(PartSet::streamParts).toList();
+      System.out.printf(
+          "%d base chunks; %d parts with %d segments take %d MiB; a snapshot of %d bytes is encoded in %.0f ms%n",
+          table.getParts(Projection.BASE_ID).getChunkCount(),
+          parts.size(),
+          parts.stream().mapToLong(part -> part.segments().size()).sum(),
+          heapBytes >> 20,
+          snapshotBytes,
+          millis);
+    }
+  }
+
+  /** After the DELETE, a new load has a deletion vector too. */
+  private double commitLoad(int hour) throws IOException {
+    return timeCommit(loads.prepareLoad(brokers.getFirst().beginWrite(tableId), hour, deletionCount.get() > 0));
+  }
+
+  private double commitLearnedParts(int day) throws IOException {
+    CatalogClient client = brokers.getFirst();
+    return timeCommit(learning.prepareDay(client.beginWrite(tableId), readState(client), day));
   }
 
   /** Returns the milliseconds from sending the commit to its acknowledgement. */
-  private double commitLoad() throws IOException {
-    Commit commit = loads.prepareLoad(brokers.getFirst().beginWrite(tableId), loadCount++);
+  private double timeCommit(Commit commit) {
     long startNanos = System.nanoTime();
     brokers.getFirst().commitWrite(commit);
     return getElapsedMillis(startNanos);
@@ -135,40 +191,54 @@ final class CatalogRun implements AutoCloseable {
     long startNanos = System.nanoTime();
     try (PlanningBroker broker = new PlanningBroker(cluster.getCatalogAccess())) {
       for (int hourCount : List.of(WEEK_HOURS, loadCount)) {
-        broker.planSearch(hourCount);
-        System.out.printf(
-            "A new broker has planned %d hours after %.0f ms%n",
-            hourCount, getElapsedMillis(startNanos));
+        for (Shape shape : Shape.values()) {
+          broker.planQuery(shape, hourCount);
+          System.out.printf(
+              "A new broker has planned a %s of %d hours after %.0f ms%n",
+              shape, hourCount, getElapsedMillis(startNanos));
+        }
       }
       System.out.printf(
           "Its catalog state and synopses take %d MiB%n",
           (measureLiveHeapBytes() - heapBytesBefore) >> 20);
-      measureSearches(broker, WEEK_HOURS, 10_000);
-      measureSearches(broker, loadCount, 500);
+      measureQueries(broker, Shape.SEARCH, WEEK_HOURS, 3000);
+      measureQueries(broker, Shape.LOOKUP, WEEK_HOURS, 1000);
+      measureQueries(broker, Shape.LOOKUP, loadCount, 500);
+      measureQueries(broker, Shape.REPORT, QUARTER_HOURS, 500);
+      measureQueries(broker, Shape.SEARCH, QUARTER_HOURS, 500);
+      measureQueries(broker, Shape.SEARCH, loadCount, 200);
     }
   }
 
-  /** Warms up with as many queries as it measures, and commits a load before every fiftieth. */
-  private void measureSearches(PlanningBroker broker, int hourCount, int queryCount)
+  /**
+   * Warms up with as many queries as it measures. It commits a load before every fiftieth, and that
+   * load's learned parts before the next.
+   */
+  private void measureQueries(PlanningBroker broker, Shape shape, int hourCount, int queryCount)
       throws IOException {
     List<Double> millis = new ArrayList<>();
     List<Double> afterCommitMillis = new ArrayList<>();
+    List<Double> commitMillis = new ArrayList<>();
+    List<Double> learnedMillis = new ArrayList<>();
     for (int query = 0; query < 2 * queryCount; query++) {
-      boolean followsCommit = query % 50 == 0;
-      if (followsCommit) {
-        commitLoad();
+      if (query % 50 == 0) {
+        commitMillis.add(commitLoad(loadCount++));
+      } else if (query % 50 == 1) {
+        learnedMillis.add(commitLearnedParts((loadCount - 1) / 24));
       }
-      double elapsedMillis = broker.planSearch(hourCount);
+      double elapsedMillis = broker.planQuery(shape, hourCount);
       if (query >= queryCount) {
-        (followsCommit ? afterCommitMillis : millis).add(elapsedMillis);
+        (query % 50 <= 1 ? afterCommitMillis : millis).add(elapsedMillis);
       }
     }
     System.out.printf(
-        "Planning %d hours: %s; first after a commit %s; the last plan has %d chunks%n",
+        "Planning a %s of %d hours: %s; first after a commit %s; the last plan has %d chunks; load commit %s; learned commit %s%n",
+        shape,
         hourCount,
         formatLatencies(millis),
         formatLatencies(afterCommitMillis),
-        broker.getPlannedChunkCount());
+        broker.getPlannedChunkCount(),
+        formatLatencies(commitMillis), formatLatencies(learnedMillis));
   }
 
   /** Starts a real broker process, and waits for its first answer. */
@@ -179,9 +249,9 @@ final class CatalogRun implements AutoCloseable {
         var statement = connection.createStatement();
         ResultSet result = statement.executeQuery("SELECT load_version()")) {
       checkState(
-          result.next() && result.getLong(1) == loadCount,
+          result.next() && result.getLong(1) == loadCount + deletionCount.get(),
           "the broker is not at load version %s",
-          loadCount);
+          loadCount + deletionCount.get());
     }
     System.out.printf(
         "A new broker process answered after %.0f ms%n", getElapsedMillis(startNanos));
@@ -213,6 +283,32 @@ final class CatalogRun implements AutoCloseable {
         readState(brokers.getFirst()).nodes().values().stream()
             .filter(node -> !node.isLive())
             .count());
+  }
+
+  /** Stops a node, and drains it so that its repair starts without the usual delay. */
+  void measureRepair() throws InterruptedException {
+    CatalogClient client = brokers.getFirst();
+    SimulatedStorage storage = loads.storage();
+    int nodeId = readState(client).nodes().lastKey();
+    storage.stopNode(nodeId);
+    double downMillis = waitUntil(() -> !readState(client).getNode(nodeId).isLive());
+    long copyCount = storage.getCopyCount();
+    client.submitCommand(new CatalogCommand.SetDraining(nodeId, true));
+    double firstMillis = waitUntil(() -> storage.getCopyCount() > copyCount);
+    double restMillis = waitUntil(() -> !readState(client).nodes().containsKey(nodeId));
+    System.out.printf(
+        "A lost node is down after %.0f ms; once drained, its first copy starts after %.0f ms, and %d copies are committed after %.0f ms%n",
+        downMillis, firstMillis, storage.getCopyCount() - copyCount, firstMillis + restMillis);
+  }
+
+  /** Returns the milliseconds until {@code condition} held. */
+  private static double waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      checkState(getElapsedMillis(startNanos) < REPAIR_TIMEOUT.toMillis(), "repair has not advanced in %s", REPAIR_TIMEOUT);
+      Thread.sleep(20);
+    }
+    return getElapsedMillis(startNanos);
   }
 
   void measureRecovery() throws IOException, InterruptedException {
@@ -261,9 +357,10 @@ final class CatalogRun implements AutoCloseable {
   }
 
   private void checkAllLoadsVisible(CatalogClient broker) {
+    int minVersion = loadCount + deletionCount.get();
     long loadVersion = readState(broker).loadVersion();
     checkState(
-        loadVersion == loadCount, "read load version %s instead of %s", loadVersion, loadCount);
+        loadVersion >= minVersion, "read load version %s instead of %s", loadVersion, minVersion);
   }
 
   private static CatalogState readState(CatalogClient client) {

@@ -12,10 +12,12 @@ import dev.skipline.broker.table.TableReader;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.PartSynopses;
@@ -25,6 +27,7 @@ import dev.skipline.planner.database.TableQuery;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.server.node.CatalogAccess;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -37,6 +40,15 @@ import org.jspecify.annotations.Nullable;
  * A broker's path from the catalog read to the list of chunks. It counts the chunks and scans none.
  */
 final class PlanningBroker implements PartStorage, AutoCloseable {
+  enum Shape {
+    /** The rows of some towers, from the base layout. */
+    SEARCH,
+    /** The rows of one key, from a learned index. */
+    LOOKUP,
+    /** A count by one dimension, from a learned rollup and the partial hours of the base layout. */
+    REPORT
+  }
+
   private static final int SEARCHED_TOWER_COUNT = 81;
   private static final long CACHE_BYTES = 1L << 30;
 
@@ -58,28 +70,29 @@ final class PlanningBroker implements PartStorage, AutoCloseable {
   }
 
   /**
-   * Plans a search of random towers in the latest hours. Returns the milliseconds after the catalog
-   * read.
+   * Plans a query of the latest hours with random constants. Returns the milliseconds after the
+   * catalog read.
    */
-  double planSearch(int hourCount) {
+  double planQuery(Shape shape, int hourCount) {
     try (CatalogLease lease = catalog.readState();
         MemoryBudget memory = new MemoryBudget("query", CACHE_BYTES, null)) {
       long startNanos = System.nanoTime();
-      long loadCount = lease.getState().loadVersion();
+      Table table = lease.getState().tables().firstEntry().getValue();
       long endTime =
-          TimeUnit.HOURS.toMicros(loadCount) - random.nextLong(TimeUnit.MINUTES.toMicros(59));
-      int tower = random.nextInt(SyntheticLoads.TOWER_COUNT - SEARCHED_TOWER_COUNT);
-      Expression predicate =
-          expressions.createCall(
-              "and",
-              createRange(
-                  SyntheticLoads.TIME, endTime - TimeUnit.HOURS.toMicros(hourCount), endTime),
-              createRange(SyntheticLoads.TOWER, tower, tower + SEARCHED_TOWER_COUNT));
-      ScanOutput output =
-          new ScanOutput.Rows(
-              List.of(SyntheticLoads.TOWER.toReference()), List.of(), ScanOutput.NO_LIMIT);
+          table.getParts(Projection.BASE_ID).getPartsByDay().lastEntry().getValue().getLast().maxTime()
+              - random.nextLong(TimeUnit.MINUTES.toMicros(59));
+      Expression window =
+          createRange(SyntheticLoads.TIME, endTime - TimeUnit.HOURS.toMicros(hourCount), endTime);
       TableQuery query =
-          new TableQuery(lease.getState().tables().firstEntry().getValue(), predicate, output);
+          switch (shape) {
+            case SEARCH -> createRowQuery(table, window, SyntheticLoads.TOWER, SyntheticLoads.TOWER_COUNT, SEARCHED_TOWER_COUNT);
+            case LOOKUP -> createRowQuery(table, window, SyntheticLoads.KEYS.getFirst(), SyntheticLoads.KEY_COUNT, 1);
+            case REPORT -> {
+              Column key = SyntheticLoads.DIMENSIONS.get(random.nextInt(SyntheticLoads.DIMENSIONS.size()));
+              yield new TableQuery(table, window,
+                  new ScanOutput.Groups(List.of(key.toReference()), List.of(AggregateCall.COUNT_ROWS)));
+            }
+          };
       plannedChunkCount = 0;
       try (BatchCursor cursor =
           new TableReader(
@@ -87,13 +100,24 @@ final class PlanningBroker implements PartStorage, AutoCloseable {
               .executeQuery()) {
         cursor.readBatch();
       }
+      int dayCount = table.getParts(Projection.BASE_ID).getPartsByDay().size();
       checkState(
-          plannedChunkCount >= Math.min(hourCount, loadCount),
+          plannedChunkCount >= Math.min(hourCount / 24, dayCount - 1),
           "only %s chunks in %s hours",
           plannedChunkCount,
           hourCount);
       return CatalogRun.getElapsedMillis(startNanos);
     }
+  }
+
+  /** Selects {@code width} adjacent values of {@code column}, which has {@code valueCount}. */
+  private TableQuery createRowQuery(Table table, Expression window, Column column, int valueCount, int width) {
+    int first = random.nextInt(valueCount - width);
+    return new TableQuery(
+        table,
+        expressions.createCall("and", window, createRange(column, first, first + width)),
+        new ScanOutput.Rows(
+            List.of(SyntheticLoads.TOWER.toReference()), List.of(), ScanOutput.NO_LIMIT));
   }
 
   private Expression createRange(Column column, long from, long to) {
