@@ -49,7 +49,10 @@ public final class CatalogBenchmark implements Callable<Integer> {
       description = "Times to kill, and to pause, the leader.")
   int failoverCount = 5;
 
-  @Option(names = "--catalog-heap", paramLabel = "SIZE", description = "Heap of each catalog member.")
+  @Option(
+      names = "--catalog-heap",
+      paramLabel = "SIZE",
+      description = "Heap of each catalog member.")
   String catalogHeap = "2g";
 
   @Override
@@ -59,6 +62,8 @@ public final class CatalogBenchmark implements Callable<Integer> {
         "--storage-nodes must be at least 3, and the other sizes positive");
     // The default allocator keeps a pool for each of the simulated nodes' thousands of event loops.
     System.setProperty("io.netty.allocator.type", "pooled");
+    // Brokers that apply a large entry must not occupy the carrier threads of all heartbeats.
+    System.setProperty("jdk.virtualThreadScheduler.parallelism", "32");
     Path directory = Files.createTempDirectory("skipline-catalog-");
     LocalCluster cluster =
         LocalCluster.configure(
@@ -85,16 +90,14 @@ public final class CatalogBenchmark implements Callable<Integer> {
       System.out.printf(
           "Registered %d nodes in %.0f ms%n", nodeCount, CatalogRun.getElapsedMillis(startNanos));
       run.measureCommits(loadCount);
-      run.commitLearnedDays();
-      run.measureDeletion();
-      run.commitLearnedDays();
+      run.measureLearnedParts();
       run.measureSize();
-      run.measureReads(600);
-      run.measureReads(1800);
       run.measurePlanning();
-      run.measureBrokerStart();
       run.measureFailovers(failoverCount);
       run.measureRepair();
+      run.measureBrokerStart();
+      run.measureReads(600);
+      run.measureReads(1800);
       run.measureRecovery();
     } finally {
       cluster.killNodes(cluster.listNodes());

@@ -11,12 +11,14 @@ import dev.skipline.benchmark.fault.Subprocesses;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogConnection;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.OpenWrite;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CommitSplitter;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.cli.client.ConnectionUrl;
 import dev.skipline.cli.local.LocalCluster;
 import dev.skipline.cli.local.LocalNode;
@@ -64,6 +66,7 @@ final class CatalogRun implements AutoCloseable {
   private final SyntheticLearning learning;
   private final List<CatalogClient> brokers;
   private long tableId;
+  private long reservingWriteId;
   private int loadCount;
   private final AtomicInteger deletionCount = new AtomicInteger();
 
@@ -72,7 +75,7 @@ final class CatalogRun implements AutoCloseable {
     this.members = members;
     this.rpc = rpc;
     this.loads = loads;
- learning = new SyntheticLearning(loads.storage());
+    learning = new SyntheticLearning(loads.storage());
     brokers = Stream.generate(() -> new CatalogClient(rpc, members)).limit(BROKER_COUNT).toList();
   }
 
@@ -94,25 +97,52 @@ final class CatalogRun implements AutoCloseable {
     System.out.printf(
         "Up to load %d: commit %s; next read %s%n",
         loadCount, formatLatencies(commitMillis), formatLatencies(readMillis));
-    client.changeSchema(SyntheticLearning.createProjections(tableId));
   }
 
-  void commitLearnedDays() throws IOException, InterruptedException, SQLException {
+  /** Commits learned parts for all days, then a DELETE that discards them, and then new ones. */
+  void measureLearnedParts() throws IOException, InterruptedException, SQLException {
+    CatalogClient client = brokers.getFirst();
+    reservingWriteId = client.beginWrite(tableId).writeId();
+    reserveLoads(
+        readState(client).getLoads(tableId).values().stream().map(LoadRecord::loadNumber).toList());
+    client.changeSchema(SyntheticLearning.createProjections(tableId));
+    commitLearnedDays();
+    measureDeletion();
+    commitLearnedDays();
+  }
+
+  /** Keeps the leader from building learned parts of these loads, as simulated nodes cannot. */
+  private void reserveLoads(List<Long> loadNumbers) {
+    brokers
+        .getFirst()
+        .prepareWrite(new CatalogCommand.ReserveLoads(reservingWriteId, loadNumbers, false));
+  }
+
+  private void commitLearnedDays() throws IOException, InterruptedException, SQLException {
     Workers.runTasks(WRITER_COUNT, Math.ceilDiv(loadCount, 24), this::commitLearnedParts);
   }
 
-  /** Deletes rows of every base part while reads arrive. That discards all learned parts. */
-  void measureDeletion() throws IOException {
+  /** Deletes rows of every base part while reads arrive. */
+  private void measureDeletion() throws IOException {
     CatalogClient client = brokers.getFirst();
     Commit commit = loads.prepareDeletion(client.beginWrite(tableId), readState(client));
     List<CatalogCommand> commands = CommitSplitter.splitCommit(commit);
-    long byteCount = commands.stream().mapToLong(command -> CatalogCodec.encodeRecord((Record) command).length).sum();
-    var reads = CompletableFuture.supplyAsync(() -> sendReads(600, Duration.ofSeconds(20)), Thread::startVirtualThread);
+    long byteCount =
+        commands.stream()
+            .mapToLong(command -> CatalogCodec.encodeRecord((Record) command).length)
+            .sum();
+    var reads =
+        CompletableFuture.supplyAsync(
+            () -> sendReads(600, Duration.ofSeconds(20)), Thread::startVirtualThread);
     double millis = timeCommit(commit);
     deletionCount.incrementAndGet();
     System.out.printf(
         "DELETE from %d parts: %d bytes in %d commands, committed in %.0f ms; reads meanwhile %s%n",
-        commit.removedParts().size(), byteCount, commands.size(), millis, formatLatencies(reads.join()));
+        commit.removedParts().size(),
+        byteCount,
+        commands.size(),
+        millis,
+        formatLatencies(reads.join()));
   }
 
   void measureSize() {
@@ -124,7 +154,8 @@ final class CatalogRun implements AutoCloseable {
       int snapshotBytes = CatalogCodec.encodeRecord(CatalogSnapshot.of(state)).length;
       double millis = getElapsedMillis(startNanos);
       Table table = state.getTable(tableId);
-      List<Part> parts = table.partsByProjection().values().stream().flatMap(PartSet::streamParts).toList();
+      List<Part> parts =
+          table.partsByProjection().values().stream().flatMap(PartSet::streamParts).toList();
       System.out.printf(
           "%d base chunks; %d parts with %d segments take %d MiB; a snapshot of %d bytes is encoded in %.0f ms%n",
           table.getParts(Projection.BASE_ID).getChunkCount(),
@@ -138,7 +169,12 @@ final class CatalogRun implements AutoCloseable {
 
   /** After the DELETE, a new load has a deletion vector too. */
   private double commitLoad(int hour) throws IOException {
-    return timeCommit(loads.prepareLoad(brokers.getFirst().beginWrite(tableId), hour, deletionCount.get() > 0));
+    OpenWrite write = brokers.getFirst().beginWrite(tableId);
+    boolean followsDeletion = deletionCount.get() > 0;
+    if (followsDeletion) {
+      reserveLoads(List.of(write.writeId()));
+    }
+    return timeCommit(loads.prepareLoad(write, hour, followsDeletion));
   }
 
   private double commitLearnedParts(int day) throws IOException {
@@ -238,7 +274,8 @@ final class CatalogRun implements AutoCloseable {
         formatLatencies(millis),
         formatLatencies(afterCommitMillis),
         broker.getPlannedChunkCount(),
-        formatLatencies(commitMillis), formatLatencies(learnedMillis));
+        formatLatencies(commitMillis),
+        formatLatencies(learnedMillis));
   }
 
   /** Starts a real broker process, and waits for its first answer. */
@@ -305,7 +342,10 @@ final class CatalogRun implements AutoCloseable {
   private static double waitUntil(BooleanSupplier condition) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
-      checkState(getElapsedMillis(startNanos) < REPAIR_TIMEOUT.toMillis(), "repair has not advanced in %s", REPAIR_TIMEOUT);
+      checkState(
+          getElapsedMillis(startNanos) < REPAIR_TIMEOUT.toMillis(),
+          "repair has not advanced in %s",
+          REPAIR_TIMEOUT);
       Thread.sleep(20);
     }
     return getElapsedMillis(startNanos);
@@ -327,25 +367,23 @@ final class CatalogRun implements AutoCloseable {
     cluster.killNodes(catalogs);
     startNanos = System.nanoTime();
     cluster.startNodes(catalogs);
-    waitUntilReadable(brokers.getFirst());
     checkAllLoadsVisible(brokers.getFirst());
     System.out.printf(
         "First read after a restart of all members: %.0f ms%n", getElapsedMillis(startNanos));
   }
 
   /** Repeats a read, because a recovery can take longer than the timeout of one. */
-  private static void waitUntilReadable(CatalogClient broker) {
+  private static CatalogState waitUntilReadable(CatalogClient broker) {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
       try {
-        readState(broker);
-        return;
+        return readState(broker);
       } catch (SqlException failure) {
         if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE
             || System.nanoTime() - deadlineNanos > 0) {
           throw failure;
         }
-        System.out.println("A read failed during the recovery: " + failure.getMessage());
+        System.out.println("A read failed and is repeated: " + failure.getMessage());
       }
     }
   }
@@ -358,7 +396,7 @@ final class CatalogRun implements AutoCloseable {
 
   private void checkAllLoadsVisible(CatalogClient broker) {
     int minVersion = loadCount + deletionCount.get();
-    long loadVersion = readState(broker).loadVersion();
+    long loadVersion = waitUntilReadable(broker).loadVersion();
     checkState(
         loadVersion >= minVersion, "read load version %s instead of %s", loadVersion, minVersion);
   }

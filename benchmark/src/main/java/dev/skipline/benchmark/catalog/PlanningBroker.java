@@ -79,18 +79,36 @@ final class PlanningBroker implements PartStorage, AutoCloseable {
       long startNanos = System.nanoTime();
       Table table = lease.getState().tables().firstEntry().getValue();
       long endTime =
-          table.getParts(Projection.BASE_ID).getPartsByDay().lastEntry().getValue().getLast().maxTime()
+          table
+                  .getParts(Projection.BASE_ID)
+                  .getPartsByDay()
+                  .lastEntry()
+                  .getValue()
+                  .getLast()
+                  .maxTime()
               - random.nextLong(TimeUnit.MINUTES.toMicros(59));
       Expression window =
           createRange(SyntheticLoads.TIME, endTime - TimeUnit.HOURS.toMicros(hourCount), endTime);
       TableQuery query =
           switch (shape) {
-            case SEARCH -> createRowQuery(table, window, SyntheticLoads.TOWER, SyntheticLoads.TOWER_COUNT, SEARCHED_TOWER_COUNT);
-            case LOOKUP -> createRowQuery(table, window, SyntheticLoads.KEYS.getFirst(), SyntheticLoads.KEY_COUNT, 1);
+            case SEARCH ->
+                createRowQuery(
+                    table,
+                    window,
+                    SyntheticLoads.TOWER,
+                    SyntheticLoads.TOWER_COUNT,
+                    SEARCHED_TOWER_COUNT);
+            case LOOKUP ->
+                createRowQuery(
+                    table, window, SyntheticLoads.KEYS.getFirst(), SyntheticLoads.KEY_COUNT, 1);
             case REPORT -> {
-              Column key = SyntheticLoads.DIMENSIONS.get(random.nextInt(SyntheticLoads.DIMENSIONS.size()));
-              yield new TableQuery(table, window,
-                  new ScanOutput.Groups(List.of(key.toReference()), List.of(AggregateCall.COUNT_ROWS)));
+              Column key =
+                  SyntheticLoads.DIMENSIONS.get(random.nextInt(SyntheticLoads.DIMENSIONS.size()));
+              yield new TableQuery(
+                  table,
+                  window,
+                  new ScanOutput.Groups(
+                      List.of(key.toReference()), List.of(AggregateCall.COUNT_ROWS)));
             }
           };
       plannedChunkCount = 0;
@@ -111,7 +129,8 @@ final class PlanningBroker implements PartStorage, AutoCloseable {
   }
 
   /** Selects {@code width} adjacent values of {@code column}, which has {@code valueCount}. */
-  private TableQuery createRowQuery(Table table, Expression window, Column column, int valueCount, int width) {
+  private TableQuery createRowQuery(
+      Table table, Expression window, Column column, int valueCount, int width) {
     int first = random.nextInt(valueCount - width);
     return new TableQuery(
         table,

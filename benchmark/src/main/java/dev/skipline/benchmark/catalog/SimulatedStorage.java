@@ -16,9 +16,7 @@ import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.catalog.state.Tombstone;
 import dev.skipline.cli.local.LocalCluster;
 import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.engine.spill.SpillSpace;
-import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.rpc.ClusterSecret;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
@@ -47,9 +45,9 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Storage nodes that exist only for the catalog. Each has its own port, registers
- * and sends heartbeats. Its inventory lists segments that no disk holds. Its commit markers are
- * real, as are the manifests and deletion vectors, which all nodes read from one directory.
+ * Storage nodes that exist only for the catalog. Each has its own port, registers and sends
+ * heartbeats. Its inventory lists segments that no disk holds. Its commit markers are real, as are
+ * the manifests and deletion vectors, which all nodes read from one directory.
  */
 final class SimulatedStorage implements AutoCloseable {
   private static final int ZONE_COUNT = 3;
@@ -105,14 +103,8 @@ final class SimulatedStorage implements AutoCloseable {
         FileProtocol.COPY,
         request -> {
           getFiles(request.target().id()).add(request.id());
- copyCount.incrementAndGet();
+          copyCount.incrementAndGet();
           return Empty.INSTANCE;
-        });
-    // The leader tries to build missing learned parts until the benchmark has committed them.
-    server.registerBlocking(
-        WriteProtocol.FETCH,
-        _ -> {
-          throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "a simulated node builds no parts");
         });
     NodeAddress address = new NodeAddress(LocalCluster.HOST, server.listen(LocalCluster.HOST, 0));
     // Unlike a search for the leader, this waits until the catalog is initialized.
@@ -123,17 +115,23 @@ final class SimulatedStorage implements AutoCloseable {
             catalog.submitCommand(
                 new CatalogCommand.RegisterNode(null, address, "zone-" + index % ZONE_COUNT),
                 TIMEOUT);
-    LongFunction<CatalogProtocol.Heartbeat> createHeartbeat = deletedPosition ->
-        new CatalogProtocol.Heartbeat(
-            markers.getIncarnationId(),
-            nodeId,
-            address,
-            deletedPosition,
-            0,
-            new NodeMetrics(0, 0, 1, Long.MAX_VALUE, 0, 0, 0),
-            Map.of());
+    LongFunction<CatalogProtocol.Heartbeat> createHeartbeat =
+        deletedPosition ->
+            new CatalogProtocol.Heartbeat(
+                markers.getIncarnationId(),
+                nodeId,
+                address,
+                deletedPosition,
+                0,
+                new NodeMetrics(0, 0, 1, Long.MAX_VALUE, 0, 0, 0),
+                Map.of());
     Thread sender = Thread.startVirtualThread(() -> sendHeartbeats(catalog, createHeartbeat));
- stoppers.put(nodeId, () -> { sender.interrupt(); server.close(); });
+    stoppers.put(
+        nodeId,
+        () -> {
+          sender.interrupt();
+          server.close();
+        });
     senders.add(sender);
     closers.add(server::close);
   }
@@ -159,10 +157,7 @@ final class SimulatedStorage implements AutoCloseable {
   }
 
   StoredFile placeFile(LocalFile file, List<StorageNodeInfo> nodes) {
-    List<Integer> replicas =
-        nodes.stream()
-            .map(StorageNodeInfo::id)
-            .toList();
+    List<Integer> replicas = nodes.stream().map(StorageNodeInfo::id).toList();
     replicas.forEach(nodeId -> getFiles(nodeId).add(file.id()));
     return new StoredFile(file.id(), file.byteCount(), file.checksum(), replicas);
   }
@@ -185,7 +180,8 @@ final class SimulatedStorage implements AutoCloseable {
       try {
         catalog.connectToAllMembers();
         CatalogProtocol.Heartbeat heartbeat = createHeartbeat.apply(deletedPosition);
-        for (Tombstone tombstone : catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, TIMEOUT).tombstones()) {
+        for (Tombstone tombstone :
+            catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, TIMEOUT).tombstones()) {
           tombstone.files().forEach(getFiles(heartbeat.nodeId())::remove);
           deletedPosition = tombstone.position();
         }

@@ -102,7 +102,8 @@ final class SyntheticLearning {
               : summarizeSegment(SyntheticLoads.TOWER, baseRowCount / ROLLUP_ROW_DIVISOR);
       List<StoredFile> segments = new ArrayList<>();
       for (int segment = 0; segment < segmentCount; segment++) {
-        var file = new LocalFile(new FileId(write.writeId(), fileCount++), summary.byteCount(), 0, 0);
+        var file =
+            new LocalFile(new FileId(write.writeId(), fileCount++), summary.byteCount(), 0, 0);
         segments.add(
             isIndex
                 ? storage.placeFile(

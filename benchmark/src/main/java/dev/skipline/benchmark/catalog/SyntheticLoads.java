@@ -40,7 +40,14 @@ record SyntheticLoads(int segmentCount, int chunksPerSegment, SimulatedStorage s
   static final List<Column> DIMENSIONS = createColumns("dimension_", 6, 40);
   static final TableSchema SCHEMA =
       new TableSchema(
-          0, "calls", 0, Stream.of(List.of(TIME, TOWER), KEYS, DIMENSIONS).flatMap(List::stream).toList(), TIME.id(), List.of(TOWER.id()), List.of(), 0);
+          0,
+          "calls",
+          0,
+          Stream.of(List.of(TIME, TOWER), KEYS, DIMENSIONS).flatMap(List::stream).toList(),
+          TIME.id(),
+          List.of(TOWER.id()),
+          List.of(),
+          0);
 
   private static final long SEGMENT_BYTES = 128 << 20;
 
@@ -85,7 +92,11 @@ record SyntheticLoads(int segmentCount, int chunksPerSegment, SimulatedStorage s
               0);
       summaries.add(
           SegmentSummary.create(
-              file.byteCount(), file.checksum(), List.of(TIME, TOWER), rowCounts, List.of(synopses)));
+              file.byteCount(),
+              file.checksum(),
+              List.of(TIME, TOWER),
+              rowCounts,
+              List.of(synopses)));
       segments.add(storage.placeFile(file, placement));
     }
     LocalFile manifest =
