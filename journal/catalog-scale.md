@@ -5,7 +5,7 @@
 Every statement needs a linearizable catalog read, while the leader stays under 30% of a core and fails
 over within a second. The catalog holds 9,500 loads and 1.4 million files. All figures are from
 `bench catalog`, one run each, on a shared machine whose load average varied from 10 to 110. They show large
-effects only.
+effects only. Except in the section on 1,000 nodes, the benchmark had no learned parts or deletion vectors yet.
 
 ## Reads
 
@@ -56,6 +56,61 @@ On four cores shared with the 300 simulated nodes, a restart of all members went
 seconds, and the leader was still checking commit markers when the benchmark's one read timed out. The benchmark now
 repeats that read, and the next run recovered in 25 s. Starvation by 300 reconnecting nodes is the likely cause; it was
 not profiled.
+
+## 1,000 nodes with learned parts and deletion vectors
+
+```sh
+SKIPLINE_JAVA_OPTIONS="-Xmx10g -XX:ActiveProcessorCount=3 -Djava.io.tmpdir=/dev/shm" \
+  taskset -c 16-19 bin/skipline bench catalog --storage-nodes 1000 --failovers 3
+```
+
+One run of 11 minutes. Three members with 2 GiB heaps, the brokers and all simulated nodes shared four cores of a machine
+whose load average fell from 156 to 34. The catalog was on tmpfs. It held 9,500 hourly loads (11.4 million chunks), a
+deletion vector on every base part, and a part per day of 40 learned rollups and of 3 learned indexes with 1,000 buckets.
+Planning is timed after the catalog read, with warm synopses and no result cache.
+
+| Measurement | Result |
+|---|---|
+| Size | 26,528 parts, 2.6 million segments; 113 MiB of heap; a snapshot of 110 MB, encoded in 1.2 s |
+| A broker's state and synopses | 605 MiB; its first 7-day plan after 5.0 s; a new process answers after 7.4 s |
+| Commit of a load, p50 / p99 | 6 / 41 ms; with learned parts 6 to 10 / 10 to 87 ms |
+| Commit of a day's 43 learned parts | 24 to 29 / 43 to 307 ms |
+| `DELETE` from all 9,500 parts | 57 MB in 48 commands, 12.4 s. **Reads stalled for up to 3.0 s.** |
+| Planning a 7-day search | 0.97 / 4.2 ms; after a commit 3.3 / 19 ms |
+| A 7-day lookup | 0.10 / 0.53 ms; after a commit 7.2 / 15 ms |
+| A 13-month lookup | 2.2 / 6.8 ms; after a commit 10 / 13 ms |
+| A quarter from a rollup | 2.8 / 8.9 ms; after a commit 6.2 / 12 ms |
+| A quarter's search | 8.7 / 24 ms; after a commit 13 / 17 ms |
+| A 13-month search | 37 / 157 ms; after a commit 44 / 75 ms |
+| Longest read in a failover | Kill: 0.60, 0.57 and **1.21 s**. Pause: 0.20, 0.21 and 0.13 s. |
+| Leader CPU at 600 and 1,800 reads/s | **37% and 51%** of a core |
+| A lost node | Down after 3.9 s. Once drained, the first copy starts after 20 s, and 8,186 instant copies are committed after 79 s. |
+| Recovery | A member with an empty disk: 5.5 s. All members restarted: 38 s. |
+
+The bold figures miss a target or stall queries. The advisor's thread used about 1 CPU second in 113 s, but only for its
+check of sizes: its search needs samples of real segments, and was not measured. Nor were real builds.
+
+The profiles below applied commands in one process to a snapshot of an earlier run with 2.15 million files.
+
+**The `DELETE` was the first bottleneck.** Each member and broker applies it while its reads wait. Half of that time went to
+hashing and repacking the 1.4 million segments that it keeps, and a quarter to tombstones for the learned files that it discards.
+Now a part shares its packed list, and tombstones are packed too. Three alternating runs measured both changes together:
+
+| Applying the `DELETE` | First time | Repeated | Repeated, CPU |
+|---|---|---|---|
+| Before | 1.19 to 1.52 s | 0.68 to 1.02 s | 0.46 to 0.72 s |
+| After | 0.71 to 0.80 s | 0.32 to 0.48 s | 0.27 to 0.43 s |
+
+Before the change, the cluster run failed here: all nodes were marked down, there were two elections, and reads timed out. That is
+not all the change's gain. In that run the brokers also occupied the carrier threads of the simulated heartbeats, and the leader kept
+retrying builds; the benchmark now avoids both. What remains is the commit's size, since it repeats every segment of each part
+(naming only the new vector needs a new stored form), and that all learned parts of 13 months must be built again.
+
+**A repair pass** takes 1.3 to 1.4 s of CPU after a node's loss, and 0.8 to 1.0 s with none, mostly in `findReplicaToReplace` for
+healthy files. A rebalancing pass adds 0.7 to 1.1 s. The leader waits eight times a pass's CPU time between passes of 2,048 copies,
+which explains the 20 s and 79 s above. It was not changed.
+
+**The first lookup after a commit** probably pays for `LoadCoverage`, which is recomputed for all days. It was not profiled.
 
 ## Next bottleneck
 
