@@ -2,7 +2,6 @@ package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -29,10 +28,7 @@ final class DeletionEditor {
   private final Commit commit;
   private final Commit.Deletion deletion;
 
-  /** The segments of each of {@link #removedParts}, by the ID of its manifest. */
-  private final Map<FileId, List<StoredFile>> segmentsByManifest = new HashMap<>();
-
-  /** The manifests and vectors of {@link #removedParts} that no new part takes over. */
+  /** The files of {@link #removedParts} that no new part takes over. */
   private final Map<FileId, StoredFile> releasedFiles = new HashMap<>();
 
   DeletionEditor(StateEditor editor, Commit commit, List<Part> removedParts) {
@@ -40,34 +36,17 @@ final class DeletionEditor {
     this.commit = commit;
     this.removedParts = removedParts;
     deletion = requireNonNull(commit.deletion());
-    for (Part part : removedParts) {
-      segmentsByManifest.put(part.manifest().id(), part.segments());
-      releasedFiles.put(part.manifest().id(), part.manifest());
-      if (part.deletions() != null) {
-        releasedFiles.put(part.deletions().file().id(), part.deletions().file());
-      }
-    }
-    addedParts = commit.addedParts().stream().map(this::takeFiles).toList();
-    retainedParts = commit.retainedParts().stream().map(this::takeFiles).toList();
+    removedParts.forEach(
+        part -> CatalogState.listFiles(part).forEach(file -> releasedFiles.put(file.id(), file)));
+    addedParts = commit.addedParts().stream().map(part -> part.mapFiles(this::takeFile)).toList();
+    retainedParts =
+        commit.retainedParts().stream().map(part -> part.mapFiles(this::takeFile)).toList();
     checkPrecondition(
         PartSets.countBaseRows(removedParts) - PartSets.countBaseRows(addedParts)
                 == deletion.countRows()
             && PartSets.countBaseRows(retainedParts)
                 == (deletion.retainsRows() ? deletion.countRows() : 0),
         "its parts do not match the number of deleted rows");
-  }
-
-  /** A manifest is taken over with all its segments, whose list is shared instead of copied. */
-  private Part takeFiles(Part part) {
-    List<StoredFile> segments = segmentsByManifest.get(part.manifest().id());
-    if (segments == null) {
-      return part.mapFiles(this::takeFile);
-    }
-    checkPrecondition(
-        Lists.transform(segments, StoredFile::id)
-            .equals(Lists.transform(part.segments(), StoredFile::id)),
-        "a part has other segments than the removed part with its manifest");
-    return part.withFiles(segments, this::takeFile);
   }
 
   /** Repair may have moved {@code file} since the writer read its part. */

@@ -15,6 +15,7 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class StateEditor {
   private int replicaCount;
   private int featureLevel;
   private RecoveryInfo recovery;
-  private final Map<Integer, PackedFileIds.Builder> tombstonedFiles = new HashMap<>();
+  private final Map<Integer, List<FileId>> tombstonedFiles = new HashMap<>();
   private final Map<Integer, Long> byteChanges = new HashMap<>();
 
   final boolean isTransactionStep;
@@ -358,7 +359,7 @@ final class StateEditor {
   }
 
   void tombstoneFile(FileId fileId, int nodeId) {
-    tombstonedFiles.computeIfAbsent(nodeId, _ -> new PackedFileIds.Builder()).addId(fileId);
+    tombstonedFiles.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(fileId);
   }
 
   CatalogState buildAccepted(long value) {
@@ -379,7 +380,7 @@ final class StateEditor {
     byteChanges.forEach((nodeId, bytes) -> updateNodeFiles(nodeId, files -> files.addBytes(bytes)));
     tombstonedFiles.forEach((nodeId, fileIds) ->
         updateNodeFiles(
-            nodeId, files -> files.addTombstone(new Tombstone(position, fileIds.build()))));
+            nodeId, files -> files.addTombstone(new Tombstone(position, List.copyOf(fileIds)))));
   }
 
   CatalogState buildRejected(SqlException rejection) {

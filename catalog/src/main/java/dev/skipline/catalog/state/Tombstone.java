@@ -4,8 +4,4 @@ import dev.skipline.storage.part.FileId;
 import java.util.List;
 
 /** Permits one node to delete {@code files} once no lease is older than {@code position}. */
-public record Tombstone(long position, List<FileId> files) {
-  public Tombstone {
-    files = PackedFileIds.copyOf(files);
-  }
-}
+public record Tombstone(long position, List<FileId> files) {}

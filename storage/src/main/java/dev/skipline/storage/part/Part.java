@@ -231,13 +231,6 @@ public record Part(
 
   /** Returns this part with each of its files as {@code mapper} gives it. */
   public Part mapFiles(UnaryOperator<StoredFile> mapper) {
-    return withFiles(segments.stream().map(mapper).toList(), mapper);
-  }
-
-  /**
-   * Returns this part with {@code newSegments}, and its other files as {@code mapper} gives them.
-   */
-  public Part withFiles(List<StoredFile> newSegments, UnaryOperator<StoredFile> mapper) {
     return new Part(
         projectionId,
         day,
@@ -247,7 +240,7 @@ public record Part(
         chunkCount,
         loadNumbers,
         mapper.apply(manifest),
-        newSegments,
+        segments.stream().map(mapper).toList(),
         buckets,
         deletions == null
             ? null
