@@ -117,3 +117,6 @@ which explains the 20 s and 79 s above. It was not changed.
 The leader spends about 0.1 ms per call. At 1,000 nodes, heartbeats alone are 1,000 calls a second, and the leader
 reaches 41% of a core at 1,800 reads a second. A heartbeat interval that grows with the cluster would trade that for
 slower failure detection.
+
+The figures of the DELETE were measured with commit 4018f3a, which shares segment lists and packs tombstones. It changes which files a commit releases, and came after the
+[final fault record](fault-testing.md), so it was reverted until it has had an independent test on running processes. Without it, applying that DELETE takes about twice as long.
