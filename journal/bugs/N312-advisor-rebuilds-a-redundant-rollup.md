@@ -6,3 +6,5 @@ After the last query, the advisor chose a rollup of four days, built it, dropped
 three and a half minutes until the run was stopped. No answer was wrong. The harness's final waits for placement and garbage collection had not ended by then, presumably because of the new files.
 
 Presumably `RollupSelector` finds a saving for a candidate that `findRedundant` denies once it is built. That was not examined, and neither was whether it occurs at the default threshold.
+
+In the [final record](../fault-testing.md#the-final-record-of-020), the cycle repeated three times under traffic at seed 47 and then stopped. It did not occur on the idle cluster there or at seed 46.

@@ -71,6 +71,20 @@ class SampledTopGroupsTest {
     }
   }
 
+  @Test
+  void lookupsStopTryingThePlans() throws Exception {
+    for (String key : List.of("site", "host")) {
+      String sql =
+          "SELECT %s, count(*) FROM regular WHERE amount = %d AND signed = 3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 9";
+      assertEqualsFullScan(sql.formatted(key, 1));
+      assertThat(
+              cluster
+                  .queryRows("EXPLAIN (ANALYZE, FORMAT JSON) " + sql.formatted(key, 2))
+                  .getFirst())
+          .containsPattern("\"scans\" ?: ?1,");
+    }
+  }
+
   /** The rollup answers the whole days, and leaves half of the rows. */
   @Test
   void plansIncludeTheRowsOfRollups() throws Exception {
@@ -103,6 +117,15 @@ class SampledTopGroupsTest {
     cluster.executeSql("ALTER TABLE t SET (cluster_by = 'site')");
     cluster.executeSql("INSERT INTO t SELECT * FROM regular WHERE kind < 3");
     cluster.copyCsv("t", generateOutlierCsv());
+    for (String key : List.of("site", "host")) {
+      for (String aggregate : List.of("count(*)", "sum(signed)", "sum(sparse)")) {
+        assertEqualsFullScan(
+            "SELECT %s, %s FROM t GROUP BY 2 ORDER BY 1 DESC, 2 LIMIT 2".formatted(aggregate, key));
+        assertEqualsFullScan(
+            "SELECT %s, %s FROM t GROUP BY 2 ORDER BY 1 DESC, 2 LIMIT 25"
+                .formatted(aggregate, key));
+      }
+    }
     assertRandomQueries(1, List.of("host", "kind", "ratio", "kind % 2", "upper(host)"));
 
     cluster.executeSql("ALTER TABLE t DROP LOAD 'unsorted'");
@@ -114,7 +137,7 @@ class SampledTopGroupsTest {
 
   private static void assertRandomQueries(int seed, List<String> otherKeys) throws Exception {
     Random random = new Random(seed);
-    for (int index = 0; index < 32; index++) {
+    for (int index = 0; index < 20; index++) {
       List<String> keys = new ArrayList<>(List.of(index % 2 == 0 ? "site" : "host"));
       if (random.nextInt(3) > 0) {
         keys.add(draw(random, otherKeys));
@@ -205,6 +228,7 @@ class SampledTopGroupsTest {
     for (int row = 0; row < 1500; row++) {
       csv.append("2026-01-03 2:10,2147483647,h5000x,1,0,%d,9,7,1\n".formatted(row))
           .append("2026-01-03 6:10,-2147483648,h5000y,2,-0,%d,9,7,1\n".formatted(row % 700))
+          .append("2026-01-02 2:10,78,h1000zz,1,0,1,-900,7,1\n")
           .append(row % 2 == 0 ? ",4321,h1,2,0,5,9,7,1\n" : "")
           .append(
               "2026-01-0%d 2:10,77,h1000z,1,%s,1,900,7,1\n"

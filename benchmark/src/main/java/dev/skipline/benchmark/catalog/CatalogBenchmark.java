@@ -49,6 +49,12 @@ public final class CatalogBenchmark implements Callable<Integer> {
       description = "Times to kill, and to pause, the leader.")
   int failoverCount = 5;
 
+  @Option(
+      names = "--catalog-heap",
+      paramLabel = "SIZE",
+      description = "Heap of each catalog member.")
+  String catalogHeap = "2g";
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     checkArgument(
@@ -56,10 +62,12 @@ public final class CatalogBenchmark implements Callable<Integer> {
         "--storage-nodes must be at least 3, and the other sizes positive");
     // The default allocator keeps a pool for each of the simulated nodes' thousands of event loops.
     System.setProperty("io.netty.allocator.type", "pooled");
+    // Brokers that apply a large entry must not occupy the carrier threads of all heartbeats.
+    System.setProperty("jdk.virtualThreadScheduler.parallelism", "32");
     Path directory = Files.createTempDirectory("skipline-catalog-");
     LocalCluster cluster =
         LocalCluster.configure(
-            directory, new ClusterOptions(3, 1, 0, 0, List.of("-Xmx1g"), List.of()));
+            directory, new ClusterOptions(3, 1, 0, 0, List.of("-Xmx" + catalogHeap), List.of()));
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() ->
@@ -82,11 +90,14 @@ public final class CatalogBenchmark implements Callable<Integer> {
       System.out.printf(
           "Registered %d nodes in %.0f ms%n", nodeCount, CatalogRun.getElapsedMillis(startNanos));
       run.measureCommits(loadCount);
+      run.measureLearnedParts();
+      run.measureSize();
+      run.measurePlanning();
+      run.measureFailovers(failoverCount);
+      run.measureRepair();
+      run.measureBrokerStart();
       run.measureReads(600);
       run.measureReads(1800);
-      run.measurePlanning();
-      run.measureBrokerStart();
-      run.measureFailovers(failoverCount);
       run.measureRecovery();
     } finally {
       cluster.killNodes(cluster.listNodes());

@@ -88,6 +88,9 @@ public final class ConnectivityMonitor {
       return null;
     }
     var targets = new AddressList(List.copyOf(Sets.union(reached, partitioned)));
+    // The leader pings last, so that a node that has just recovered does not count against it.
+    Map<NodeAddress, AddressList> answeredByFollower =
+        rpc.callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2));
     // An overloaded node misses single pings, which must not count against the leader.
     Set<NodeAddress> suspected = Sets.intersection(reached, partitioned);
     Set<NodeAddress> unanswered =
@@ -97,9 +100,7 @@ public final class ConnectivityMonitor {
     Set<NodeAddress> brokers = getKnownBrokers().keySet();
     // No member needs to call a broker, so one counts for each member that it calls.
     long ownPairCount = countPairs(Sets.difference(reached, Sets.difference(unanswered, brokers)));
-    for (var reply :
-        rpc.callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2))
-            .entrySet()) {
+    for (var reply : answeredByFollower.entrySet()) {
       List<NodeContact> callers =
           contactsByFollower.getOrDefault(reply.getKey(), new ContactList(List.of())).contacts();
       Set<NodeAddress> nodes = new HashSet<>(reply.getValue().addresses());
