@@ -189,6 +189,9 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N311 | fixed; an added member that starts late belongs to K1 | MemberChangeSimulationTest (seen failing), RemovedMemberTest, RecoveryStepTest | none | up to 3 s at a start without a marker holder |
 | N312 | [open](bugs/N312-advisor-rebuilds-a-redundant-rollup.md) | none | none | |
 | N330 to N335 | [fixed](delete-check.md) before `DELETE` was released | DeleteTest, LiteralsTest, QueryLogTest, IndexSelectorTest (seen failing) | none | |
+| L4, L5 | open: [a large DELETE stalls reads](catalog-scale.md); [learned data on a shared disk](release-comparison.md) | none | none | |
+| RouterTest.onlyLastingExcessOutweighsTheHomeReplica | open: it failed once in four runs on four overloaded cores, with no excess penalty applied. The cause is unknown. | | | |
+| ExchangeTasksTest, CpuSchedulerTest (CI) | fixed: a slot's wait went uncounted if the slot was freed before the thread began to wait; a test assumed that a spinning task never lacks its core for a tick | the same | | |
 | E1 | [open](erasure.md): literals of learned rollups stay in the catalog's log | ErasureTest (expected failure) | none | |
 | N303 | [fixed](backups.md); a model found it in review | RepositoryRaceTest | none | |
 | K1 | fixed, except for two [undetectable rollbacks](bugs/K1-no-witness.md) | MemberChangeSimulationTest, RemovedMemberTest (both seen failing; two expected failures), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |

@@ -205,3 +205,21 @@ A load of 10M rows took 22 to 51 s beside the traffic. No catalog leader resigne
 ## The half slice on the final code
 
 The question: what is the highest rate that holds, are its answers right, and what do a killed node, a paused node and a catalog election cost at peak traffic? No fault had been injected on many machines.
+
+Commit a798404 ran on data seed 7451 and the held-back templates; [the manual](../docs/performance.md#at-production-density) has each run. This is the second run at 600 queries/s.
+
+| | Backfill | Blend, 600 queries/s, 120 s |
+|---|---|---|
+| **Result** | 243 s | 8 of 71,772 timed out; short p99 599 ms. 116 storage CPU ms per answer; the queries alone 76 |
+| **Limit** | Not counted | 8 ms, for four round trips; 9 CPU ms, for the mean query's 46 MB at an assumed 5 GB/s a core |
+| **Half, 90%, last** | 196, 229 and 243 s | 51 ms typical, 3.7 s in the slowest 1% |
+| **Up to 90%:** a query's mean time | | 62 ms: network and event loops 23, running on the slowest node 12, catalog 10, another statement's result 7, broker 4, node queue 3, disk 2 |
+| Storage machines: scans, reads ahead and exchange tasks; builds and loads | | 45%; 4% |
+| Sending: RPC threads and tunnels | 14% | 10% |
+| Waiting for the disk; for the host's CPU; idle | 0.6%; 7%; 23% | 1.7%; 11%; 22% |
+| **Why the last were last** | No attempt failed | More work: the slowest 1% used 1.9 CPU s each and waited 2.2 s in node queues. The two nodes most often last waited 14% for the disk and 38% for the host. |
+
+600 queries/s nearly holds: 7 of 80 templates were outside their limit, five of them short care or history queries. 900 does not. A query's own CPU time is eight times the limit of its bytes, and
+the costliest 1% take 41% of it. The held-back templates were not examined.
+
+The kill came 1 s into the run at 420 queries/s, the pause at 31 s, and the leader's kill at 70 s. No query failed, and the slowest took 10.0 s.
