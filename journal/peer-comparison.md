@@ -105,3 +105,16 @@ heaps) gave these p99 of short queries, in ms. The first run began at a load ave
 | 3,800 | 3,191 refused | 1,950 refused | 301; 34 refused |
 
 The refusals came from the broker's queue for medium scans, at about 23 busy cores plus the driver's.
+
+## Lower ratios at 0.2.0
+
+A run on a very busy machine, with new seeds and only 95 shapes, gave 0.78 for SSB, 1.03 for TPC-H, 1.09 for ClickBench and 1.41 for BI, against 1.32, 1.27, 1.35 and 2.2 at 5778508.
+On an otherwise idle machine, a798404 and 5778508 then alternated, once per configuration, on 8 cores each:
+
+| Speed of a798404 over 5778508 | SSB | TPC-H | ClickBench |
+|---|---|---|---|
+| Two warm-up passes | 1.04 | 1.04 | 0.99 |
+| Five | 0.93 | 0.98 | 1.01 |
+
+So the code did not get slower. With these seeds, both commits had 1.45 to 1.49 for BI, so the earlier 2.2 depended on its seeds or conditions. SSB took 54 CPU ms after two passes and 35 after five,
+so warm-up may explain its ratio. The peers' runs of the three public suites timed out there, and the earlier ratios are unconfirmed. The manual gives the new, lower ones.
