@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.skipline</groupId>
     <artifactId>skipline</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1</version>
   </parent>
   <artifactId>skipline-engine</artifactId>
   <dependencies>

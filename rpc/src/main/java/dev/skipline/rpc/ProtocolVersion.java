@@ -14,7 +14,7 @@ public record ProtocolVersion(int oldest, int latest) {
   /** The first version with tagged messages. */
   public static final int OLDEST = 4;
 
-  public static final int LATEST = 5;
+  public static final int LATEST = 6;
 
   /** Not a constant, so that callers see the range of the loaded class. */
   public static final ProtocolVersion SUPPORTED = new ProtocolVersion(OLDEST, LATEST);
