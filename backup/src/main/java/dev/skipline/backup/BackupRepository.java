@@ -48,7 +48,7 @@ public final class BackupRepository {
   static final String FILES = "files/";
 
   /** Also matches the temporary file of an interrupted write to a directory. */
-  static final Pattern FILE_KEY =
+  private static final Pattern FILE_KEY =
       Pattern.compile(
           "files/[^/]+/\\p{XDigit}{2}/(\\d+)-(-?\\d+)\\.(\\p{XDigit}{8})\\.(\\p{XDigit}{8})"
               + "\\.\\p{XDigit}{16}(\\..+\\.tmp)?");
@@ -61,6 +61,10 @@ public final class BackupRepository {
 
   private static final Pattern BACKUP_KEY =
       Pattern.compile("backups/(\\d{8}T\\d{6}Z-\\d{1,18})\\.(summary|catalog)");
+
+  private static final Pattern COMMAND_KEY =
+      Pattern.compile(
+          "(deletions/|locks/(expire|probe)-)[\\p{XDigit}-]{36}|locks/\\d{8}T\\d{6}Z-\\d+");
 
   /** The state of a backup. Only a verification reads the files of a complete one. */
   public enum State {
@@ -199,15 +203,19 @@ public final class BackupRepository {
       Matcher matcher = BACKUP_KEY.matcher(entry.key());
       if (matcher.matches()) {
         names.add(matcher.group(1));
-        keys.add(entry.key());
       }
+      keys.add(entry.key());
+    }
+    // This key sorts after those of all backups, so a listing that was cut lacks it.
+    if (hasFormatObject && !keys.contains(FORMAT_KEY)) {
+      throw new IOException("the listing of " + BACKUPS + " is incomplete: it omits " + FORMAT_KEY);
     }
     lockHolders.addAll(RepositoryLock.listHolders(store, now));
     List<Listing> listings = new ArrayList<>();
     for (String name : names) {
       BackupSummary summary = findSummary(name);
       State state =
-          keys.contains(getCatalogKey(name))
+          keys.contains(getCatalogKey(name)) || store.hasObject(getCatalogKey(name))
               ? State.COMPLETE
               : lockHolders.contains(name) ? State.RUNNING : State.INTERRUPTED;
       listings.add(new Listing(name, state, summary));
@@ -246,12 +254,7 @@ public final class BackupRepository {
   }
 
   boolean hasSummary(String name) throws IOException {
-    try {
-      store.readObject(getSummaryKey(name));
-      return true;
-    } catch (NoSuchFileException _) {
-      return false;
-    }
+    return store.hasObject(getSummaryKey(name));
   }
 
   private @Nullable BackupSummary findSummary(String name) throws IOException {
@@ -327,6 +330,16 @@ public final class BackupRepository {
 
   static String getFileKey(String incarnationId, LocalFile file, long nonce) {
     return getKeyPrefix(incarnationId, file) + "." + HexFormat.of().toHexDigits(nonce);
+  }
+
+  /** Returns whether {@code key} is a copy of a file that is not in {@code namedPrefixes}. */
+  static boolean isUnnamedFileKey(String key, Set<String> namedPrefixes) {
+    return FILE_KEY.matcher(key).matches() && !namedPrefixes.contains(getKeyPrefix(key));
+  }
+
+  /** Returns whether {@code key} is a summary, a catalog, a deletion list or a lock. */
+  static boolean isMetadataKey(String key) {
+    return BACKUP_KEY.matcher(key).matches() || COMMAND_KEY.matcher(key).matches();
   }
 
   /** Returns {@code fileKey} without its nonce. No file has the result for a temporary file. */

@@ -32,7 +32,11 @@ record DeletionList(ObjectStore store, String key) {
     Set<String> fileKeys = new HashSet<>();
     for (ObjectStore.Entry entry : store.listObjects(DELETIONS)) {
       try {
-        new String(store.readObject(entry.key()), UTF_8).lines().forEach(fileKeys::add);
+        byte[] content = store.readObject(entry.key());
+        if (content.length != entry.byteCount() && !entry.key().endsWith(".tmp")) {
+          throw new IOException(entry.key() + " has another length than its listing states");
+        }
+        new String(content, UTF_8).lines().forEach(fileKeys::add);
       } catch (NoSuchFileException _) {
         // Its expiration has ended.
       }

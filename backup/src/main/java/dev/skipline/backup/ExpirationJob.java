@@ -36,8 +36,10 @@ public final class ExpirationJob {
       throws IOException {
     repository.checkInitialized();
     ObjectStore store = repository.getStore();
-    try (RepositoryLock lock =
-        new RepositoryLock(store, RepositoryLock.EXPIRATION_PREFIX + UUID.randomUUID())) {
+    Set<String> namedPrefixes;
+    Result result;
+    var lock = new RepositoryLock(store, RepositoryLock.EXPIRATION_PREFIX + UUID.randomUUID());
+    try (lock) {
       // Checked before the listing, in which another expiration could still delete backups.
       boolean isOnlyExpiration = !lock.isExpirationRunning();
       List<Listing> backups = repository.listBackups(lock.readTime());
@@ -58,22 +60,43 @@ public final class ExpirationJob {
         BackupContents newest = repository.readContents(newestName);
         repository.requireFileKeys(newest.summary(), newest.files());
       }
-      Set<String> namedPrefixes = collectKeyPrefixes(repository, kept);
+      if (backups.isEmpty() && !listUnnamedFiles(store, Set.of()).isEmpty()) {
+        throw new IOException(
+            "the location has files, but its listing shows no backup; if that is right, create a backup before `backup expire`");
+      }
+      namedPrefixes = collectKeyPrefixes(repository, kept);
       for (Listing backup : expired) {
         lock.checkValid();
         if (backup.state() == State.COMPLETE) {
-          store.deleteObject(BackupRepository.getCatalogKey(backup.name()));
+          String catalogKey = BackupRepository.getCatalogKey(backup.name());
+          store.deleteObject(catalogKey);
+          checkDeleted(catalogKey, store.hasObject(catalogKey));
         }
         store.deleteObject(BackupRepository.getSummaryKey(backup.name()));
       }
       lock.deleteLocks(Set.copyOf(selection.names()));
 
       List<ObjectStore.Entry> deleted = deleteUnnamedFiles(repository, kept, namedPrefixes);
-      return new Result(
+      result = new Result(
           expired.stream().map(Listing::name).toList(),
           deleted.size(),
           deleted.stream().mapToLong(ObjectStore.Entry::byteCount).sum());
     }
+    VersionPurge.purgeVersions(store, lock.getKey(), namedPrefixes);
+    return result;
+  }
+
+  private static void checkDeleted(String key, boolean exists) throws IOException {
+    if (exists) {
+      throw new IOException("the location still has " + key + " after its deletion");
+    }
+  }
+
+  private static List<ObjectStore.Entry> listUnnamedFiles(ObjectStore store, Set<String> namedPrefixes)
+      throws IOException {
+    return store.listObjects(BackupRepository.FILES).stream()
+        .filter(entry -> BackupRepository.isUnnamedFileKey(entry.key(), namedPrefixes))
+        .toList();
   }
 
   /**
@@ -85,10 +108,7 @@ public final class ExpirationJob {
       BackupRepository repository, List<Listing> kept, Set<String> namedPrefixes)
       throws IOException {
     ObjectStore store = repository.getStore();
-    List<ObjectStore.Entry> unnamed = new ArrayList<>(store.listObjects(BackupRepository.FILES));
-    unnamed.removeIf(entry ->
-        !BackupRepository.FILE_KEY.matcher(entry.key()).matches()
-            || namedPrefixes.contains(BackupRepository.getKeyPrefix(entry.key())));
+    List<ObjectStore.Entry> unnamed = new ArrayList<>(listUnnamedFiles(store, namedPrefixes));
     if (unnamed.isEmpty()) {
       return unnamed;
     }
@@ -102,6 +122,10 @@ public final class ExpirationJob {
       throw failure;
     }
     ObjectTasks.runTasks(unnamed, entry -> store.deleteObject(entry.key()));
+    Set<ObjectStore.Entry> remaining = Set.copyOf(listUnnamedFiles(store, namedPrefixes));
+    for (ObjectStore.Entry entry : unnamed) {
+      checkDeleted(entry.key(), remaining.contains(entry));
+    }
     list.deleteList();
     return unnamed;
   }

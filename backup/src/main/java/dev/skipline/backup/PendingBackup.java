@@ -63,8 +63,18 @@ final class PendingBackup implements AutoCloseable {
           missingCount + " files were deleted from the location during the backup; run it again");
     }
     String catalogKey = BackupRepository.getCatalogKey(summary.name());
-    store.writeObject(
-        catalogKey, CatalogCodec.encodeRecord(new BackupContents(summary, snapshot, files)));
+    try {
+      store.writeObject(
+          catalogKey, CatalogCodec.encodeRecord(new BackupContents(summary, snapshot, files)));
+    } catch (IOException failure) {
+      // A damaged catalog would be listed as complete, and would stop every expiration.
+      try {
+        store.deleteObject(catalogKey);
+      } catch (IOException deletionFailure) {
+        failure.addSuppressed(deletionFailure);
+      }
+      throw failure;
+    }
     if (!repository.hasSummary(summary.name())) {
       store.deleteObject(catalogKey);
       throw new IOException("backup " + summary.name() + " was expired while it ran");

@@ -44,6 +44,10 @@ final class RepositoryLock implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
+  String getKey() {
+    return LOCKS + name;
+  }
+
   /** Returns whether an expiration holds a valid lock other than this one. */
   boolean isExpirationRunning() throws IOException {
     return listHolders(store, readTime()).stream()

@@ -1,5 +1,6 @@
 package dev.skipline.backup;
 
+import dev.skipline.backup.transfer.FileTransfers.ObjectState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -122,20 +123,23 @@ public final class VerificationJob {
       if (failure.getState() != SqlState.DATA_CORRUPTED) {
         throw failure;
       }
-      damagedKeys.add(getKey(file));
-      if (deletesDamaged) {
-        deleteFile(file);
-      }
+      recordDamage(file);
     }
     pendingFiles.remove(file.id());
     listener.addTransferredBytes(file.byteCount());
   }
 
-  private void deleteFile(LocalFile file) {
+  private void recordDamage(LocalFile file) {
     try {
-      repository.getStore().deleteObject(getKey(file));
+      ObjectState state = FileTransfers.confirmDamage(repository.getStore(), getKey(file), file);
+      if (state != ObjectState.INTACT) {
+        damagedKeys.add(getKey(file));
+      }
+      if (state == ObjectState.DAMAGED && deletesDamaged) {
+        repository.getStore().deleteObject(getKey(file));
+      }
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw SqlException.from(failure);
     }
   }
 

@@ -32,33 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Interleaves the commands of one location. It begins with backup 10, which has file 1. */
-class RepositoryRaceTest {
-  private static final String CLUSTER_ID = "cluster";
-  private static final CatalogSnapshot SNAPSHOT = CatalogSnapshot.of(CatalogState.EMPTY);
-  private static final BackupListener LISTENER =
-      new BackupListener() {
-        @Override
-        public void printNotice(String message) {}
-
-        @Override
-        public void setTotalBytes(long byteCount) {}
-
-        @Override
-        public void addTransferredBytes(long byteCount) {}
-      };
-
-  @TempDir Path directory;
-  private final Map<Integer, String> firstKeysByIndex = new HashMap<>();
-  private ObjectStore store;
-
-  @BeforeEach
-  void createFirstBackup() throws Exception {
-    store = new DirectoryStore(directory);
-    openRepository().initializeFor(() -> createState(10));
-    createBackup(10, 1);
-  }
-
+/** Interleaves the commands of one location. */
+class RepositoryRaceTest extends RepositoryTestBase {
   @Test
   void backupThatIsInvisibleToAnExpirationStillWaitsForIt() throws Exception {
     storeFile(2);
@@ -307,76 +282,7 @@ class RepositoryRaceTest {
     }
   }
 
-  private BackupRepository openRepository() throws IOException {
-    return new BackupRepository(store);
-  }
-
   private BackupRepository interleave(String callPattern, Action action) throws IOException {
     return new BackupRepository(new InterleavedStore(store, callPattern, action));
-  }
-
-  private void createBackup(long backupId, int... fileIndexes) throws Exception {
-    try (PendingBackup backup = new PendingBackup(openRepository(), createSummary(backupId))) {
-      List<LocalFile> reusableFiles = backup.beginBackup(LISTENER);
-      for (int index : fileIndexes) {
-        if (!reusableFiles.contains(describeFile(index))) {
-          storeFile(index, backup.getFileKey(describeFile(index)));
-        }
-      }
-      backup.publishCatalog(
-          SNAPSHOT, IntStream.of(fileIndexes).mapToObj(RepositoryRaceTest::describeFile).toList());
-    }
-  }
-
-  /** Deletes the backups {@code names}, and all others but the newest. */
-  private static void expireBackups(BackupRepository repository, String... names)
-      throws IOException {
-    ExpirationJob.expireBackups(repository, new ExpirationJob.Selection(List.of(names), 1, null));
-  }
-
-  private List<String> verifyBackup(long backupId) throws IOException {
-    BackupRepository repository = openRepository();
-    return VerificationJob.verifyBackup(
-        repository, repository.readContents(getName(backupId)), null, false, LISTENER);
-  }
-
-  /** Stores a file as an interrupted backup leaves it. */
-  private LocalFile storeFile(int index) throws IOException {
-    storeFile(index, BackupRepository.getFileKey(CLUSTER_ID, describeFile(index), 0));
-    return describeFile(index);
-  }
-
-  private void storeFile(int index, String key) throws IOException {
-    store.writeObject(key, createContent(index));
-    firstKeysByIndex.putIfAbsent(index, key);
-  }
-
-  /** Returns the path of the file's first copy. */
-  private Path getFilePath(int index) {
-    return directory.resolve(requireNonNull(firstKeysByIndex.get(index)));
-  }
-
-  private static LocalFile describeFile(int index) {
-    return LocalFile.of(new FileId(1, index), createContent(index));
-  }
-
-  private static byte[] createContent(int index) {
-    return new byte[100 + index];
-  }
-
-  private static String getName(long backupId) {
-    return "20260101T000000Z-" + backupId;
-  }
-
-  private static BackupSummary createSummary(long backupId) {
-    return new BackupSummary(getName(backupId), CLUSTER_ID, CLUSTER_ID, 0, 0, 0, 0, 0, 0, 0);
-  }
-
-  private static CatalogState createState(int nextId) {
-    User administrator = new User("admin", 0, "", Set.of(User.Privilege.ADMIN));
-    return CatalogState.EMPTY
-        .applyEntry(
-            new CatalogEntry("a", 0, new CatalogCommand.Initialize(CLUSTER_ID, administrator, 1)))
-        .applyEntry(new CatalogEntry("b", 0, new CatalogCommand.ReserveIds(false, nextId - 1)));
   }
 }

@@ -12,6 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
+import java.net.URI;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** A MinIO process on the loopback interface, with one bucket and random credentials. */
 final class TestS3Server implements AutoCloseable {
@@ -61,6 +67,17 @@ final class TestS3Server implements AutoCloseable {
     var access =
         new StoreLocation.S3Access(getEndpoint(), REGION, accessKeyId, secretAccessKey, null);
     return StoreSource.of(new StoreLocation(url, access));
+  }
+
+  S3Client createClient() {
+    return S3Client.builder()
+        .endpointOverride(URI.create(getEndpoint()))
+        .forcePathStyle(true)
+        .defaultsMode(DefaultsMode.STANDARD)
+        .region(Region.of(REGION))
+        .credentialsProvider(() -> AwsBasicCredentials.create(accessKeyId, secretAccessKey))
+        .httpClientBuilder(UrlConnectionHttpClient.builder())
+        .build();
   }
 
   boolean containsCredentials(byte[] content) {

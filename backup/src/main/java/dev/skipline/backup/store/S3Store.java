@@ -1,5 +1,15 @@
 package dev.skipline.backup.store;
 
+import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.ArrayList;
+import com.google.common.base.Strings;
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -43,6 +53,9 @@ final class S3Store implements ObjectStore {
   private final String prefix;
 
   private final S3Client client;
+
+  /** Whether the server has answered a deletion with a delete marker. */
+  private volatile boolean isVersioned;
 
   S3Store(String url, Supplier<S3Access> getAccess) {
     Matcher matcher = URL_FORMAT.matcher(url);
@@ -92,8 +105,11 @@ final class S3Store implements ObjectStore {
             client
                 .listObjectsV2Paginator(
                     request -> request.bucket(bucket).prefix(prefix + directoryKey))
-                .contents()
                 .stream()
+                .flatMap(page -> {
+                  checkPage(page.isTruncated(), page.nextContinuationToken());
+                  return page.contents().stream();
+                })
                 .filter(object -> !object.key().endsWith("/"))
                 .map(object ->
                     new Entry(
@@ -105,7 +121,62 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void deleteObject(String key) throws IOException {
-    callServer(key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+    DeleteObjectResponse response =
+        callServer(key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+    if (Boolean.TRUE.equals(response.deleteMarker())) {
+      isVersioned = true;
+    }
+  }
+
+  @Override
+  public boolean keepsVersions() {
+    return isVersioned;
+  }
+
+  @Override
+  public List<Version> listDeletedVersions(String directoryKey) throws IOException {
+    List<ListObjectVersionsResponse> pages =
+        callServer(
+            directoryKey,
+            () ->
+                client
+                    .listObjectVersionsPaginator(
+                        request -> request.bucket(bucket).prefix(prefix + directoryKey))
+                    .stream()
+                    .peek(page -> checkPage(page.isTruncated(), page.nextKeyMarker()))
+                    .toList());
+    List<Version> versions = new ArrayList<>();
+    Set<String> deletedKeys = new HashSet<>();
+    for (ListObjectVersionsResponse page : pages) {
+      for (ObjectVersion version : page.versions()) {
+        versions.add(new Version(version.key().substring(prefix.length()), version.versionId(), false));
+      }
+      for (DeleteMarkerEntry marker : page.deleteMarkers()) {
+        String key = marker.key().substring(prefix.length());
+        versions.add(new Version(key, marker.versionId(), true));
+        if (Boolean.TRUE.equals(marker.isLatest())) {
+          deletedKeys.add(key);
+        }
+      }
+    }
+    versions.removeIf(version -> !deletedKeys.contains(version.key()));
+    return versions;
+  }
+
+  @Override
+  public void deleteVersion(Version version) throws IOException {
+    callServer(
+        version.key(),
+        () ->
+            client.deleteObject(
+                request -> request.bucket(bucket).key(prefix + version.key()).versionId(version.id())));
+  }
+
+  /** The SDK takes any response without a next position, even an empty one, for the last page. */
+  private static void checkPage(@Nullable Boolean isTruncated, @Nullable String nextPosition) {
+    if (isTruncated == null || (isTruncated && Strings.isNullOrEmpty(nextPosition))) {
+      throw SdkClientException.create("the server answered with an incomplete listing");
+    }
   }
 
   private String getUrl(String key) {

@@ -1,5 +1,10 @@
 package dev.skipline.backup.transfer;
 
+import com.google.common.hash.HashingInputStream;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashCode;
+import java.util.HashSet;
+import java.util.Set;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.catalog.files.LocalFile;
@@ -21,6 +26,13 @@ import java.util.concurrent.CompletableFuture;
 /** The transfers of one file, which a storage node runs, or a command in its stead. */
 public final class FileTransfers {
   static final Duration PIECE_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A result of {@link #confirmDamage}. */
+  public enum ObjectState {
+    INTACT,
+    MISSING,
+    DAMAGED
+  }
 
   private interface PieceSink {
     /** The next piece may overwrite {@code content}. */
@@ -49,6 +61,31 @@ public final class FileTransfers {
   public static void verifyObject(ObjectStore store, String key, LocalFile file)
       throws IOException {
     readObject(store, key, file, (_, _) -> {});
+  }
+
+  /**
+   * Decides the state of an object whose verification has failed. It is damaged only if two reads
+   * return the same wrong content of the right length.
+   */
+  public static ObjectState confirmDamage(ObjectStore store, String key, LocalFile file)
+      throws IOException {
+    Set<HashCode> wrongDigests = new HashSet<>();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try (var input = new HashingInputStream(Hashing.sha256(), store.openObject(key))) {
+        try {
+          readContent(input, key, file, (_, _) -> {});
+          return ObjectState.INTACT;
+        } catch (SqlException _) {
+          wrongDigests.add(input.hash());
+        }
+      } catch (NoSuchFileException _) {
+        return ObjectState.MISSING;
+      }
+    }
+    if (wrongDigests.size() > 1) {
+      throw new IOException("two reads of " + key + " returned different content");
+    }
+    return ObjectState.DAMAGED;
   }
 
   /** Reads the object once for all targets; see {@link #verifyObject}. */
@@ -90,18 +127,23 @@ public final class FileTransfers {
   private static void readObject(ObjectStore store, String key, LocalFile file, PieceSink sink)
       throws IOException {
     try (InputStream input = store.openObject(key)) {
-      byte[] buffer = new byte[(int) Math.min(BackupProtocol.PIECE_BYTES, file.byteCount())];
-      VerifyingStream content =
-          new VerifyingStream(file, key, offset -> readPiece(input, key, file, offset, buffer));
-      for (long offset = 0; offset < file.byteCount(); offset += BackupProtocol.PIECE_BYTES) {
-        sink.writePiece(offset, content.readPiece());
-      }
+      readContent(input, key, file, sink);
     } catch (NoSuchFileException _) {
       throw SqlException.of(SqlState.DATA_CORRUPTED, "%s is missing", key);
     }
   }
 
-  /** A broken connection can look like the end, and listings find the objects that are short. */
+  private static void readContent(InputStream input, String key, LocalFile file, PieceSink sink)
+      throws IOException {
+    byte[] buffer = new byte[(int) Math.min(BackupProtocol.PIECE_BYTES, file.byteCount())];
+    VerifyingStream content =
+        new VerifyingStream(file, key, offset -> readPiece(input, key, file, offset, buffer));
+    for (long offset = 0; offset < file.byteCount(); offset += BackupProtocol.PIECE_BYTES) {
+      sink.writePiece(offset, content.readPiece());
+    }
+  }
+
+  /** The listing gave the object's length, so another length is a fault of the read. */
   private static byte[] readPiece(
       InputStream input, String key, LocalFile file, long offset, byte[] buffer)
       throws IOException {
@@ -109,6 +151,9 @@ public final class FileTransfers {
     byte[] content = length == buffer.length ? buffer : new byte[length];
     if (input.readNBytes(content, 0, length) < length) {
       throw new IOException(key + " ended before its " + file.byteCount() + " bytes");
+    }
+    if (offset + length == file.byteCount() && input.read() >= 0) {
+      throw new IOException(key + " was read with more than its " + file.byteCount() + " bytes");
     }
     return content;
   }

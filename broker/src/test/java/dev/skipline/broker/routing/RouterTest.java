@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,7 +25,8 @@ class RouterTest {
     // The cluster is closed at once, so that no reply to a probe overwrites the simulated loads.
     try (ReadCluster cluster = new ReadCluster(directory, 1, 10, Duration.ofMinutes(1))) {
       router = cluster.router;
-      nodes = router.listHealthyNodeIds().stream().map(router::findNode).toList();
+      // A node with a slow handshake is not healthy, but its CPU use counts in the mean.
+      nodes = IntStream.range(0, ReadCluster.SERVER_COUNT).mapToObj(router::findNode).toList();
       nodes.forEach(node -> node.startProbe().join());
     }
     nowNanos = System.nanoTime();
