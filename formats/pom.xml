@@ -57,5 +57,9 @@
       <artifactId>arrow-format</artifactId>
       <version>18.3.0</version>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

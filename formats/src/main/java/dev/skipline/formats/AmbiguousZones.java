@@ -1,5 +1,9 @@
 package dev.skipline.formats;
 
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.type.Timestamps;
+import java.time.ZoneOffset;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableListMultimap;
 import dev.skipline.core.type.TimeZones;
@@ -8,7 +12,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Recognizes time zone names that PostgreSQL and the writer of a file may read differently. */
+/** Recognizes zone names and local times that PostgreSQL and the writer of a file may read differently. */
 final class AmbiguousZones {
   /** India, Ireland and Israel share IST; China, Cuba and North America share CST. */
   private static final Set<String> AMBIGUOUS_ABBREVIATIONS = Set.of("IST", "CST");
@@ -48,6 +52,24 @@ final class AmbiguousZones {
     return isAlwaysAmbiguous(name)
         || hasAmbiguousSign(name)
         || name.matches("(?=.*[1-9])\\d+:[\\d:]+");
+  }
+
+  /** Throws if {@code zone} has {@code localTime} twice, because its clocks are set back. */
+  static void checkNotRepeated(long localTime, ZoneOffsets zone) {
+    if (zone.isRepeated(localTime)) {
+      throw SqlException.of(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "this local time occurs twice in %s, at the offsets %s and %s; write the times with their offsets, or load the rows of each offset separately with that offset as --time-zone",
+          zone.getId(),
+          formatOffset(zone.getOffset(zone.toInstant(localTime) - Timestamps.MICROS_PER_DAY)),
+          formatOffset(zone.getOffset(zone.toInstant(localTime))));
+    }
+  }
+
+  private static String formatOffset(long micros) {
+    return micros == 0
+        ? "+00:00"
+        : ZoneOffset.ofTotalSeconds((int) (micros / Timestamps.MICROS_PER_SECOND)).getId();
   }
 
   static boolean isAlwaysAmbiguous(String abbreviation) {

@@ -378,16 +378,18 @@ final class HeaderDetector {
       return skipLines(header.end(), explicitCount, "--skip-after-header");
     }
     LeadingRow next = candidate.getFirstRow();
-    if (next.getNumber() != header.getNumber() + 1 || !RowClassifier.hasOnlyTypeNames(next)) {
+    boolean hasTypeNames = RowClassifier.hasOnlyTypeNames(next);
+    if (next.getNumber() != header.getNumber() + 1 || !(hasTypeNames || classifier.isUnderline(next, header))) {
       return header.end();
     }
+    String content = hasTypeNames ? "type names" : "dashes";
     if (layout.columns().stream().allMatch(column -> column.type().kind() == TypeKind.TEXT)
         || next.listValues().size() < layout.fieldCount()) {
       throw createRowError(
           next,
-          "could be a row of type names or data; use --skip-after-header 1 to skip it, or 0 to load it");
+          "could be a row of " + content + " or data; use --skip-after-header 1 to skip it, or 0 to load it");
     }
-    report.addNotice("skipped the type names in row " + next.getNumber());
+    report.addNotice("skipped the " + content + " in row " + next.getNumber());
     return next.end();
   }
 

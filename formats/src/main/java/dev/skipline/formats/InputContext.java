@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record InputContext(
     String fileName, ValueOptions valueOptions, List<PartitionValue> partitionValues) {
+  /** Returns whether the input has a FILE_NAME, as every input of the {@code load} command does. */
+  boolean isNamedFile() {
+    return !fileName.equals(InputOptions.DEFAULT_FILE_NAME);
+  }
+
   /** Returns {@code source} with a constant column for each of the partition values. */
   public ColumnSource addPartitionColumns(ColumnSource source) {
     return partitionValues.isEmpty() ? source : new PartitionedSource(this, source);

@@ -39,6 +39,8 @@ public record InputOptions(
     int footerLength,
     boolean ignoresExtraColumns,
     boolean isDeferred) {
+  static final String DEFAULT_FILE_NAME = "COPY input";
+
   /** The value of the FORMAT option. */
   public enum Format {
     TEXT,
@@ -58,7 +60,7 @@ public record InputOptions(
   public static InputOptions parse(Map<String, String> statementOptions) {
     Map<String, String> options = new TreeMap<>(statementOptions);
     Format format = removeEnum(options, "format", Format.class, Format.TEXT);
-    String fileName = removeText(options, "file_name", "COPY input");
+    String fileName = removeText(options, "file_name", DEFAULT_FILE_NAME);
     String partitionPath = removeText(options, "partition_path", "");
     boolean isDeferred = removeBoolean(options, "deferred");
     boolean ignoresExtraColumns = removeBoolean(options, "ignore_extra_columns");

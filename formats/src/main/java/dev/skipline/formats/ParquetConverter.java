@@ -44,6 +44,7 @@ final class ParquetConverter {
   private final String fileName;
   private final ValueOptions options;
   private final Consumer<DecodeFindings> findings;
+  private final boolean refusesRepeatedTimes;
   private final ZoneOffsets zone;
   private final TextFormat textFormat;
   private final ParquetField field;
@@ -69,6 +70,7 @@ final class ParquetConverter {
     this.buffer = buffer;
     fileName = input.fileName();
     options = input.valueOptions();
+    refusesRepeatedTimes = input.isNamedFile();
     zone = TimeZones.parseName(options.timeZone());
     textFormat = new TextFormat(zone);
     type = field.column().type();
@@ -225,7 +227,7 @@ final class ParquetConverter {
   }
 
   private Vector parseText() {
-    ValueParser parser = new ValueParser(field.column(), options);
+    ValueParser parser = new ValueParser(field.column(), options, refusesRepeatedTimes);
     VectorBuilder builder = new VectorBuilder(type, rowCount);
     DecodeFindings.AmbiguousNumber ambiguousNumber = null;
     for (int row = 0; row < rowCount; row++) {
@@ -273,7 +275,7 @@ final class ParquetConverter {
                 && (field.kind() == Kind.NUMBER
                     || field.kind() == Kind.UNSIGNED_INTEGER
                     || field.kind() == Kind.FLOATING_POINT)
-            ? new ValueParser(field.column(), options)
+            ? new ValueParser(field.column(), options, refusesRepeatedTimes)
             : null;
     VectorBuilder builder = new VectorBuilder(type, rowCount);
     for (int row = 0; row < rowCount; row++) {
@@ -301,11 +303,13 @@ final class ParquetConverter {
     } else if (field.kind() == Kind.DATE) {
       Timestamps.checkDate(words[row]);
     }
+    if (refusesRepeatedTimes && field.kind() == Kind.LOCAL_TIMESTAMP && type.kind() == TypeKind.TIMESTAMPTZ) {
+      AmbiguousZones.checkNotRepeated(words[row], zone);
+    }
     double value = Double.longBitsToDouble(words[row]);
     if (field.kind() == Kind.FLOATING_POINT
         && (type.kind() == TypeKind.TEXT
-            || type.kind().isInteger()
-            || type.kind() == TypeKind.WIDE_DECIMAL)
+            || (type.kind().isNumeric() && !type.kind().isFloatingPoint()))
         && Double.isFinite(value)
         && !hasExactIntegerPart(value)) {
       throw new SqlException(

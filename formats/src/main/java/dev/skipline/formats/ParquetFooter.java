@@ -1,5 +1,7 @@
 package dev.skipline.formats;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.hardwood.metadata.ColumnMetaData;
@@ -44,11 +46,11 @@ record ParquetFooter(
   static ParquetFooter parse(
       byte[] footer, List<Column> columns, InputOptions options, InputReport report) {
     FileMetaData metadata;
-    Map<String, ValueOptions.Unit> durationUnits;
+    ParquetAnnotations annotations;
     Map<String, ColumnSchema> leavesByName = new LinkedHashMap<>();
     try {
       metadata = ParquetMetadataReader.readMetadata(footer);
-      durationUnits = ArrowDurations.findUnits(metadata.keyValueMetadata());
+      annotations = ParquetAnnotations.parse(metadata.keyValueMetadata());
       List<ColumnSchema> leaves = FileSchema.fromSchemaElements(metadata.schema()).getColumns();
       for (ColumnSchema leaf : leaves) {
         String name = leaf.fieldPath().topLevelName();
@@ -101,6 +103,7 @@ record ParquetFooter(
       throw InputErrors.createFileError(
           options.fileName(), "a column has no name; use --ignore-extra-columns to skip it");
     }
+    checkRangeIndexes(annotations, columns, layout, options.fileName());
     String writer = String.valueOf(metadata.createdBy());
     List<ParquetField> fields = new ArrayList<>();
     List<Integer> leafIndexes = new ArrayList<>();
@@ -111,7 +114,7 @@ record ParquetFooter(
           createField(
               leaf,
               layout.columns().get(i),
-              durationUnits.get(leaf.fieldPath().topLevelName()),
+              annotations,
               writer,
               options));
       leafIndexes.add(leaf.columnIndex());
@@ -138,17 +141,42 @@ record ParquetFooter(
     }
   }
 
-  /**
-   * @param durationUnit the unit of the leaf's integers, if they are durations
-   */
+  /** Throws if a column would be NULL although the file's writer had values for it. */
+  private static void checkRangeIndexes(
+      ParquetAnnotations annotations, List<Column> columns, FieldLayout layout, String fileName) {
+    Set<String> names =
+        annotations.rangeIndexNames().stream().map(FieldLayout::normalizeName).collect(toSet());
+    for (Column column : columns) {
+      if (names.contains(FieldLayout.normalizeName(column.name())) && !layout.columns().contains(column)) {
+        throw SqlException.of(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "%s: column \"%s\" is a pandas range index, whose values the file does not store; write it with to_parquet(index=True)",
+            fileName,
+            column.name());
+      }
+    }
+  }
+
   private static ParquetField createField(
       ColumnSchema leaf,
       Column column,
-      ValueOptions.@Nullable Unit durationUnit,
+      ParquetAnnotations annotations,
       String writer,
       InputOptions options) {
     String fileName = options.fileName();
-    Kind kind = findKind(leaf);
+    String name = leaf.fieldPath().topLevelName();
+    if (annotations.periodNames().contains(name)) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s: column \"%s\" has pandas periods, which the file stores as ordinals; convert it with astype(str) or dt.to_timestamp()",
+          fileName,
+          column.name());
+    }
+    // Spark and Hive write instants as INT96, and Impala local times.
+    boolean isLocalInt96 =
+        leaf.type() == PhysicalType.INT96
+            && (annotations.localTimestampNames().contains(name) || writer.startsWith("impala"));
+    Kind kind = isLocalInt96 ? Kind.LOCAL_TIMESTAMP : findKind(leaf);
     int scale =
         switch (leaf.logicalType()) {
           case LogicalType.DecimalType decimal -> decimal.scale();
@@ -165,6 +193,7 @@ record ParquetFooter(
           leaf.type(),
           leaf.logicalType());
     }
+    ValueOptions.Unit durationUnit = annotations.durationUnits().get(name);
     if (durationUnit != null) {
       ValueOptions.Unit storedUnit = options.valueOptions().durationUnit();
       if (storedUnit == null) {

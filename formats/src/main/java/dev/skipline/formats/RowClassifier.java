@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skipline.core.error.SqlException;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RowClassifier {
   private static final Pattern LETTER = Pattern.compile("\\p{L}");
   private static final Pattern NUMBER_START = Pattern.compile("[+.\u2212-]?\\d");
+  private static final Pattern DASHES = Pattern.compile("-+");
   private static final Pattern TYPE_NAME =
       Pattern.compile(
           "(?i)(?:(?:tiny|small|big|u)?int(?:eger|\\d+)?|long|n?(?:var)?char2?|character(?: varying)?"
@@ -130,6 +132,21 @@ final class RowClassifier {
     List<String> values = row.listValues();
     return values.size() > 1
         && values.stream().allMatch(value -> TYPE_NAME.matcher(value).matches());
+  }
+
+  /** Returns whether {@code row} may be the dashes that sqlcmd and SQL*Plus put below a header. */
+  boolean isUnderline(LeadingRow row, LeadingRow header) {
+    List<String> values = row.listValues();
+    List<String> names = header.listValues();
+    // A single dash is also a common placeholder, so it must underline a name of one character.
+    return values.size() >= names.size()
+        && IntStream.range(0, values.size())
+            .allMatch(index ->
+                DASHES.matcher(values.get(index)).matches()
+                    && !values.get(index).equals(options.dialect().nullText())
+                    && (values.get(index).length() > 1
+                        || index >= names.size()
+                        || names.get(index).length() == 1));
   }
 
   /** Returns whether, by position, a column that is not text has a value of its type. */

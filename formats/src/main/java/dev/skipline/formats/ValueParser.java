@@ -42,6 +42,9 @@ final class ValueParser {
       Pattern.compile(
           "(?i)(.*\\d\\.?(?: ?(?:[AP]\\.?M\\.?|AD|BC))*),? ?(?!UTC|GMT)([A-Z]{3,5})((?: (?:[AP]M|AD|BC))*)");
 
+  /** A local time, and the region that follows it. */
+  private static final Pattern REGION = Pattern.compile("(.*\\d.*) ([A-Za-z]+/[A-Za-z_/-]+)");
+
   private final DataType type;
   private final ValueOptions.DateOrder dateOrder;
   private final ValueOptions.@Nullable Unit epochUnit;
@@ -51,6 +54,7 @@ final class ValueParser {
   private final boolean hasOwnDateOrder;
 
   private final boolean listsEpochColumns;
+  private final boolean refusesRepeatedTimes;
   private final ZoneOffsets zone;
   private final TextFormat textFormat;
   private final NumberNormalizer numbers;
@@ -61,6 +65,12 @@ final class ValueParser {
   private boolean hasAmbiguousPoint;
 
   ValueParser(Column column, ValueOptions options) {
+    this(column, options, true);
+  }
+
+  /** Without {@code refusesRepeatedTimes}, such a local time has the later offset, as in SQL. */
+  ValueParser(Column column, ValueOptions options, boolean refusesRepeatedTimes) {
+    this.refusesRepeatedTimes = refusesRepeatedTimes;
     type = column.type();
     ColumnOptions columnOptions = options.getColumnOptions();
     String name = FieldLayout.normalizeName(column.name());
@@ -202,8 +212,21 @@ final class ValueParser {
         return convertInstant(instant.getAsLong());
       }
     }
+    if (refusesRepeatedTimes && type.kind() != TypeKind.DATE && normalized.indexOf('/') >= 0) {
+      checkRegionalTime(normalized);
+    }
     byte[] text = normalizeDate(value);
     return parsePostgresSyntax(text, 0, text.length);
+  }
+
+  private void checkRegionalTime(String value) {
+    Matcher regional = REGION.matcher(value);
+    ZoneOffsets region = regional.matches() ? TimeZones.findZone(regional.group(2)) : null;
+    if (region != null && !(type.kind() == TypeKind.TIMESTAMP && region.equals(zone))) {
+      byte[] local = normalizeDate(regional.group(1));
+      AmbiguousZones.checkNotRepeated(
+          textFormat.parseWord(DataType.TIMESTAMP, local, 0, local.length), region);
+    }
   }
 
   private byte[] normalizeDate(String value) {
@@ -236,7 +259,15 @@ final class ValueParser {
 
   private long parsePostgresSyntax(byte[] bytes, int start, int end) {
     if (type.kind() != TypeKind.TIMESTAMP || isLocalIsoTimestamp(bytes, start, end)) {
-      return textFormat.parseWord(type, bytes, start, end);
+      long value = textFormat.parseWord(type, bytes, start, end);
+      if (refusesRepeatedTimes
+          && type.kind() == TypeKind.TIMESTAMPTZ
+          && !zone.isFixed()
+          && zone.isRepeated(zone.toLocal(value))
+          && parseExplicitInstant(bytes, start, end).isEmpty()) {
+        AmbiguousZones.checkNotRepeated(zone.toLocal(value), zone);
+      }
+      return value;
     }
     if (zone.isUtc()) {
       return TextFormat.UTC.parseWord(DataType.TIMESTAMPTZ, bytes, start, end);

@@ -43,10 +43,11 @@ public final class InputFixture implements SplitSink {
   private final ByteArrayOutputStream splitBytes = new ByteArrayOutputStream();
   private final List<String> rows = new ArrayList<>();
 
-  private final InputReport report = new InputReport("input");
+  private final InputReport report;
   private List<String> notices = List.of();
 
-  private InputFixture(List<Column> columns) {
+  private InputFixture(List<Column> columns, String fileName) {
+    report = new InputReport(fileName);
     this.columns = columns;
   }
 
@@ -104,7 +105,7 @@ public final class InputFixture implements SplitSink {
       optionsByName.put(
           option.substring(0, option.indexOf('=')), option.substring(option.indexOf('=') + 1));
     }
-    InputFixture fixture = new InputFixture(columns);
+    InputFixture fixture = new InputFixture(columns, optionsByName.get("file_name"));
     InputSplitter.splitInput(
         input,
         decompressed -> decompressed,

@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -35,6 +36,7 @@ final class ParquetFileBuilder {
   private final PhysicalType type;
   private final String writer;
   private final ByteArrayOutputStream pages = new ByteArrayOutputStream();
+  private final List<byte[]> metadata = new ArrayList<>();
   private int rowCount;
   private int uncountedBytes;
 
@@ -65,6 +67,11 @@ final class ParquetFileBuilder {
     pages.writeBytes(
         Bytes.concat(createPageHeader(0, body).addStruct(5, dataHeader).toBytes(), body));
     rowCount += pageRowCount;
+    return this;
+  }
+
+  ParquetFileBuilder addMetadata(String key, String value) {
+    metadata.add(new Struct().addText(1, key).addText(2, value).toBytes());
     return this;
   }
 
@@ -106,6 +113,7 @@ final class ParquetFileBuilder {
                 List.of(new Struct().addText(4, "root").addInt(5, 1).toBytes(), leaf.toBytes()))
             .addLong(3, rowCount)
             .addList(4, Struct.STRUCT, List.of(group.toBytes()))
+            .addList(5, Struct.STRUCT, metadata)
             .addText(6, writer)
             .toBytes();
     byte[] length =

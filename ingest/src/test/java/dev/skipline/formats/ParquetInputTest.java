@@ -190,6 +190,8 @@ class ParquetInputTest {
           1772359200                          | TIMESTAMP | --epoch-unit
           89490200001234567890::DOUBLE        | TEXT      | lost its last digits
           35000001::FLOAT                     | BIGINT    | lost its last digits
+          35000001::FLOAT                     | NUMERIC   | lost its last digits
+          90071992547409930::DOUBLE           | NUMERIC   | lost its last digits
           TIMESTAMP '-290000-01-01'           | TIMESTAMP | out of range
           """)
   void refusesValueWithUncertainMeaning(String value, String type, String expectedMessage) {
@@ -209,6 +211,8 @@ class ParquetInputTest {
             DataType.DOUBLE,
             "BIGINT",
             DataType.BIGINT,
+            "NUMERIC",
+            DataType.ofDecimal(18, 0),
             "TEXT",
             DataType.TEXT);
     return decodeRows(
@@ -218,27 +222,25 @@ class ParquetInputTest {
         option);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TIMESTAMP '2026-10-25 01:30'", "'2026-10-25 01:30'"})
+  void refusesARepeatedLocalTimeOnlyInANamedFile(String value) throws Exception {
+    byte[] file = writeParquet("SELECT " + value + " AS a", "COMPRESSION zstd");
+    List<Column> columns = createColumns(DataType.TIMESTAMPTZ);
+    String zone = "timezone=Europe/Dublin";
+    assertThatThrownBy(() -> decodeRows(file, columns, "format=parquet", zone))
+        .hasMessageContaining("occurs twice");
+    assertThat(decodeRows(file, columns, "format=parquet", zone, "file_name=COPY input"))
+        .containsExactly("2026-10-25 01:30:00+00");
+  }
+
   @Test
   void storesArrowDurationsInTheGivenUnit() throws Exception {
     FlatBufferBuilder builder = new FlatBufferBuilder();
-    int name = builder.createString("a");
     int duration = Duration.createDuration(builder, TimeUnit.MICROSECOND);
-    int field = Field.createField(builder, name, true, Type.Duration, duration, 0, 0, 0);
-    int schema =
-        Schema.createSchema(
-            builder,
-            Endianness.Little,
-            Schema.createFieldsVector(builder, new int[] {field}),
-            0,
-            0);
-    builder.finishSizePrefixed(
-        Message.createMessage(builder, MetadataVersion.V5, MessageHeader.Schema, schema, 0, 0));
+    String schema = ParquetAnnotationTest.encodeArrowSchema(builder, Type.Duration, duration, 0);
     byte[] file =
-        writeParquet(
-            "SELECT 95000000::BIGINT AS a",
-            "KV_METADATA {'ARROW:schema': '"
-                + Base64.getEncoder().encodeToString(builder.sizedByteArray())
-                + "'}");
+        writeParquet("SELECT 95000000::BIGINT AS a", "KV_METADATA {'ARROW:schema': '" + schema + "'}");
     List<Column> columns = createColumns(DataType.BIGINT);
     assertThatThrownBy(() -> decodeRows(file, columns, "format=parquet"))
         .hasMessageContainingAll("a duration in us", "--duration-unit");

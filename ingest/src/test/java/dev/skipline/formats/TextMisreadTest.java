@@ -42,6 +42,13 @@ class TextMisreadTest {
           id  ! detect=on partition_path=b=1799366400 epoch_unit=s ! a\\n1\\n ! [1|2027-01-08]
           if  ! detect=on partition_path=b=1.125 decimal_separator=, ! a\\n1\\n ! [1|1.125]
           if  ! detect=on     ! a;b\\n1;1,234E+05\\n               ! [1|123400]
+          it  ! detect=on     ! a,b\\n-,---\\n1,x\\n               ! [1|x]
+          it  ! detect=on null=- ! a,b\\n-,-\\n1,x\\n              ! [null|null, 1|x]
+          tt  ! detect=on skip_after_header=0 ! a,b\\n-,-\\n        ! [-|-]
+          s   ! timezone=Europe/Dublin ! 2026-10-25 01:30         ! [2026-10-25 01:30:00+00]
+          l   ! detect=on timezone=Europe/Dublin ! a\\n2026-10-25 01:30 ! [2026-10-25 01:30:00]
+          s   ! detect=on timezone=Europe/Dublin ! a\\n2026-10-25 00:59:59\\n2026-10-25 02:00:00 ! [2026-10-24 23:59:59+00, 2026-10-25 02:00:00+00]
+          s   ! detect=on timezone=Europe/Dublin ! a\\n2026-10-25 01:30+01\\n2026-10-25 01:30 GMT\\n2026-10-25 01:30 IST ! [2026-10-25 00:30:00+00, 2026-10-25 01:30:00+00, 2026-10-25 00:30:00+00]
           """)
   void loadsExactly(String types, String options, String input, String expected)
       throws IOException {
@@ -74,6 +81,12 @@ class TextMisreadTest {
           is  ! detect=on partition_path=b=2027010809 epoch_unit=s ! a\\n1\\n ! may be a calendar date
           sd  ! detect=on epoch_unit=s ! a,b\\n1799366400,20270108\\n ! may be a calendar date
           it  ! detect=on partition_path=b=K%F6ln ! a\\n1\\n       ! not valid UTF-8
+          tt  ! detect=on     ! a,b\\n-,-\\nx,y\\n                 ! --skip-after-header 1
+          t   ! detect=on     ! a\\n--------\\nx\\n                ! --skip-after-header 1
+          s   ! detect=on timezone=Europe/Dublin ! a\\n2026-10-25 01:00:00 ! occurs twice
+          s   ! detect=on timezone=America/Chicago ! a\\n1 Nov 2026 1:59 AM ! occurs twice
+          s   ! detect=on     ! a\\n2026-10-25 02:30 Europe/Paris ! occurs twice
+          is  ! detect=on timezone=Europe/Paris partition_path=b=2026-10-25T02:00 ! a\\n1\\n ! occurs twice
           """)
   void refusesInputAndNamesCause(String types, String options, String input, String expected) {
     assertThatThrownBy(() -> decodeCsv(types, options, input)).hasMessageContaining(expected);

@@ -133,6 +133,12 @@ public final class ZoneOffsets {
     return local - offsets[findPeriodIndex(localTransitions, local)];
   }
 
+  /** Returns whether two instants have the local time {@code local}. */
+  public boolean isRepeated(long local) {
+    int index = findPeriodIndex(localTransitions, local);
+    return index > 0 && foldIntoTable(local) < transitions[index - 1] + offsets[index - 1];
+  }
+
   /** Returns the instants in {@code (start, end]} at which the offset changes. */
   public long[] findTransitions(long start, long end) {
     return findBoundaries(transitions, start, end);
