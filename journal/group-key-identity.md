@@ -52,13 +52,25 @@ The parser dropped `COLLATE`, so `t` and `t COLLATE "C"` were one key, and `ORDE
 It now yields `Node.Collate`. An origin is a set, which cannot tell `upper(t COLLATE "C")` from `upper(t) COLLATE "C"`, so a collation is a call of its own
 among the markers. The default collation of a type is in the folded part, since PostgreSQL's planner removes it.
 
+## Undecided spellings
+
+Of 1,236 queries generated from `key-spellings.sql`, with pairs of keys, `HAVING` and outputs that only resemble a key, 79 differed from both PostgreSQL 15 and 18. The guess that 18 reads the key as
+written was wrong. Reading the first key, unless it is a column, left 24, all with two spellings of one expression as keys.
+
+A second attempt added ten families of spellings and tried every pair: 47 pairs differed, 7 of them only by a collation error in the test, and so did 22 queries with one key. Each new family had a new difference,
+so copying PostgreSQL's identity rule by rule was given up. `WrittenForms` now divides the differences in two:
+
+| Difference | Treatment |
+|---|---|
+| The text of a unit, the scale of a literal, a chain of casts, and a cast where PostgreSQL has a function or operator for the uncast type | Retained, since PostgreSQL's planner keeps it |
+| The order of operands, any other cast of an operand, shorthand such as `BETWEEN`, `IN` lists and `ANY`, and an outer `NOT` where an inner one exists | Two keys of one value that differ so are refused |
+| `i::numeric * n` beside `i * n` | Refused as a key: the values differ in type here, and are equal in PostgreSQL |
+| An expression over a key with a subquery, or over a column whose first key is a folded spelling | Refused: PostgreSQL 15 departs from the spelling |
+
+The cost is that some pairs that matched are refused too, such as `BETWEEN` beside its expansion. The test requires that nine pairs in ten are answered.
+
 ## Differences from PostgreSQL 15 that remain
 
-- Of two keys that fold to one column, an expression reads the one that it is written like. So it does for `t::varchar` beside `t`.
-- A subquery key inside a larger expression is NULL in subtotals, as before.
-- Of 1,236 queries generated from `key-spellings.sql`, with pairs of keys, `HAVING` and outputs that only resemble a key, 79 differed from both PostgreSQL 15 and 18. The guess that 18 reads the key as
-  written was wrong. Reading the first key, unless it is a column, left 24. All of them have two spellings of one expression as keys, such as `d + 1` and `1 + d`, or `t || i` and `t || i::text`, and one
-  has an expected failure. Refusing all such pairs would also refuse those that match.
 - PostgreSQL assumes that keys of one value sort alike. `ORDER BY` two of them, `DISTINCT`, and a window over one can then see
   unsorted rows: `count(*) OVER (PARTITION BY v::text)` gave 1 for a partition of 6 rows. `GroupKeyDifferentialTest` avoids these forms.
 

@@ -10,3 +10,5 @@ Found by a model, as a [tester](../sql-fix-review.md).
 - **Wrong guess.** PostgreSQL does not push `NOT` into `(x, y) < (1, 2)`, so that negation reads the key.
 - **Tests.** `GroupKeyDifferentialTest.spellingsReadTheSameKeys`, and `SqlFeatureDifferentialTest.keywordsAreQuotedAlike` for every word of
   `pg_get_keywords()`. Both failed without the fix.
+- **Pairs of spellings** stayed wrong after that fix. [Those that cannot be decided are now refused](../group-key-identity.md#undecided-spellings).
+  `pairsOfSpellingsHaveTheSameSubtotalsOrAreRefused` and the new lines of `spellingsReadTheSameKeys` failed without it. The expected failure for `d + 1` and `1 + d` now requires the refusal.

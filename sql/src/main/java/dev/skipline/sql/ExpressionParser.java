@@ -10,6 +10,10 @@ import java.util.Set;
 
 /** Parses operators by precedence climbing, with PostgreSQL's precedence and associativity. */
 final class ExpressionParser {
+  /** The operations that also have a spelling with an inner NOT. */
+  private static final Set<String> NEGATABLE_TESTS =
+      Set.of("in", "like", "ilike", "~", "is_null", "is_true", "is_false");
+
   private static final int NONE = 0;
   private static final int OR = 1;
   private static final int AND = 2;
@@ -82,7 +86,7 @@ final class ExpressionParser {
 
   private Node parsePrefix() {
     if (tokens.accept("not")) {
-      return ofOperation("not", parseAbove(NOT));
+      return createNegation(parseAbove(NOT));
     }
     if (!tokens.isAt(Token.Kind.OPERATOR)) {
       return primaries.parsePrimary();
@@ -360,6 +364,15 @@ final class ExpressionParser {
           operand instanceof Node.RowConstructor(List<Node> fields) ? fields : List.of(operand));
     }
     return new Node.Shorthand(shared, expansion);
+  }
+
+  /** Keeps {@code NOT x IN (1)} apart from {@code x NOT IN (1)}, as keys of grouping sets need. */
+  private static Node createNegation(Node test) {
+    Node negation = ofOperation("not", test);
+    return test instanceof Node.Shorthand
+            || (test instanceof Node.Operation(String name, _) && NEGATABLE_TESTS.contains(name))
+        ? new Node.Shorthand(List.of(), negation)
+        : negation;
   }
 
   private static Node negateIf(boolean negated, Node predicate) {

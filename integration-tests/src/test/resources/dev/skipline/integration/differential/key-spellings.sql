@@ -20,3 +20,14 @@ d::timestamp; date_part('year', d); date_part('year', d::timestamp); date_part('
 i::text; CAST(i AS text); t || i; t || i::text
 t || ''; (t || '') COLLATE "C"; (t || '') COLLATE pg_catalog."C"; (t || '') COLLATE "POSIX"; (t || '') COLLATE "default"; (t || '') COLLATE "C" COLLATE "POSIX"; t COLLATE "C" || ''; t || '' COLLATE "C"
 t COLLATE "C"; upper(t); upper(t COLLATE "C"); upper(t) COLLATE "C"; t COLLATE "C" || t; t || t COLLATE "C"; t COLLATE "C" < 'b'; t < 'b'; NOT t COLLATE "C" >= 'b'
+d + interval '1 day'; interval '1 day' + d; d::timestamp + interval '1 day'; d - interval '-1 day'; d - 1; d + -1; d + time '01:00'; time '01:00' + d
+i * interval '1 day'; interval '1 day' * i; interval '1 day' * i::float8; make_interval(0, 0, 0, i); i * n; n * i
+i ^ 2; power(i, 2); pow(i, 2); power(i::float8, 2); i % 2; mod(i, 2); ceil(n); ceiling(n)
+strpos(t, 'a'); position('a' IN t); length(t); char_length(t); substr(t, 1); substring(t FROM 1); substring(t, 1)
+i::numeric; i::bigint::numeric; i::bigint; i::bigint::int; i::float8; i::bigint::float8; i::text::int; i::bigint::text; i::text
+i || t; i::text || t; i::varchar || t; concat(i, t); concat(i::text, t); d || t; d::text || t
+d::timestamptz; d::timestamp::timestamptz; d::timestamp AT TIME ZONE 'UTC'; timezone('UTC', d::timestamp); date_trunc('day', d); date_trunc('day', d::timestamptz); date_trunc('DAY', d)
+extract(year FROM d); extract(YEAR FROM d); extract('year' FROM d); extract(years FROM d); extract(year FROM d::timestamp); date_part('years', d); date_part('year', d)
+i + 10000000000; i::bigint + 10000000000; i + 1::bigint; i + 1; i = 1::bigint; i::bigint = 1; i = 1; i = 1.0; i::numeric = 1
+d < timestamp '2021-01-01'; d::timestamp < timestamp '2021-01-01'; d < '2021-01-01'; d < date '2021-01-01'; date '2021-01-01' > d
+n + 1; n + 1.0; n + 1.00; n::numeric + 1; n::numeric(6, 2); n::numeric; -n; 0 - n; n * -1

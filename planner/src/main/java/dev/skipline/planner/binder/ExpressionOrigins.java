@@ -75,6 +75,7 @@ final class ExpressionOrigins {
   }
 
   private final CanonicalSyntax syntax;
+  private final WrittenForms writtenForms;
   private final List<Origin> origins = new ArrayList<>();
   private final Map<Origin, Long> indexesByOrigin = new HashMap<>();
 
@@ -85,6 +86,7 @@ final class ExpressionOrigins {
 
   ExpressionOrigins(CanonicalSyntax syntax) {
     this.syntax = syntax;
+    writtenForms = new WrittenForms(syntax);
   }
 
   Expression markColumn(Expression value) {
@@ -110,6 +112,7 @@ final class ExpressionOrigins {
   Expression markNode(Node node, Expression value, StringOperands strings) {
     Origin origin = new Origin(new HashSet<>(), new HashSet<>());
     boolean readsColumn = collectOrigins(value, origin);
+    writtenForms.recordOperand(node, value.type(), readsColumn);
     for (Node operand : listOperands(node)) {
       addAll(unmarkedOrigins.getOrDefault(operand, Origin.NONE), origin);
     }
@@ -152,7 +155,9 @@ final class ExpressionOrigins {
           origin.retained.add(QUANTIFIER);
       default -> {}
     }
-    if (!readsColumn) {
+    if (readsColumn) {
+      writtenForms.addForms(node, listOperands(node), origin);
+    } else {
       unmarkedOrigins.put(node, origin);
     }
     Expression body = readsColumn ? adjustImpliedTests(node, value, origin) : value;
@@ -320,6 +325,15 @@ final class ExpressionOrigins {
   boolean hasAmbiguousSubquery(Origin origin) {
     return subqueryIdsByCastlessId.asMap().values().stream()
         .anyMatch(ids -> ids.size() > 1 && !Collections.disjoint(ids, origin.retained));
+  }
+
+  boolean hasSubquery(Origin origin) {
+    return !Collections.disjoint(subqueryIdsByCastlessId.values(), origin.retained);
+  }
+
+  /** See {@link WrittenForms#hasAmbiguousCast}. */
+  boolean hasAmbiguousCast(Origin origin) {
+    return writtenForms.hasAmbiguousCast(origin);
   }
 
   /** Returns the operand of {@code value} if that is a marker, and otherwise {@code value}. */

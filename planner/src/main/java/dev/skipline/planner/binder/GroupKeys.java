@@ -76,6 +76,15 @@ final class GroupKeys {
       throw SqlErrors.createUnsupportedError(
           "a subquery in grouping sets that differs from another subquery only in casts");
     }
+    if (context.origins.hasAmbiguousCast(origin)) {
+      throw SqlErrors.createUnsupportedError(
+          "a key of grouping sets that differs from another expression only in a cast to numeric");
+    }
+    if (listFoldedKeys(equalKeys, origin).stream()
+        .anyMatch(other -> !WrittenForms.haveEqualForms(other.origin, origin))) {
+      throw SqlErrors.createUnsupportedError(
+          "writing one expression in two ways as keys of grouping sets");
+    }
     key =
         new Key(
             keysByTarget.size(),
@@ -232,12 +241,19 @@ final class GroupKeys {
 
   private @Nullable Expression readKey(Expression value, Origin origin, DataType resultType) {
     List<Key> keys = listFoldedKeys(findEqualKeys(value), origin);
-    // PostgreSQL reads the first. Only a column reads the key that it is written like.
-    Key key =
-        normalizeValue(value) instanceof ColumnReference
-            ? selectByOrigin(keys, origin)
-            : Iterables.getFirst(keys, null);
-    return key == null ? null : context.createCast(key.column, resultType);
+    if (keys.isEmpty()) {
+      return null;
+    }
+    // PostgreSQL 15 reads the first key and repeats a subquery; later releases go by the spelling.
+    Key key = keys.getFirst();
+    if (normalizeValue(value) instanceof ColumnReference && !key.equals(selectByOrigin(keys, origin))) {
+      throw SqlErrors.createUnsupportedError(
+          "an expression over a column that is a key of grouping sets in two spellings");
+    }
+    if (context.origins.hasSubquery(key.origin)) {
+      throw SqlErrors.createUnsupportedError("an expression over a key of grouping sets that has a subquery");
+    }
+    return context.createCast(key.column, resultType);
   }
 
   /** Prefers a key that is written alike to one that is equal only once constants are folded. */
