@@ -56,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 /** Dispatches one client's statements. */
 final class SqlSession implements Session {
   private static final Pattern LOAD_KEYWORD = Pattern.compile("(?i)\\b(COPY|INSERT)\\b");
+  private static final Pattern SAVEPOINT_KEYWORD = Pattern.compile("(?i)(^|;)\\s*+SAVEPOINT\\b");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   final SessionManager manager;
@@ -93,6 +94,10 @@ final class SqlSession implements Session {
     } catch (SqlException failure) {
       if (LOAD_KEYWORD.matcher(sql).find()) {
         transaction.recordLoadAttempt();
+      }
+      // Drivers expect only a syntax error to prevent the SAVEPOINT at the start of a request.
+      if (failure.getState() != SqlState.SYNTAX_ERROR && SAVEPOINT_KEYWORD.matcher(sql).find()) {
+        transaction.recordSavepointFailure();
       }
       throw failure;
     }
@@ -356,7 +361,8 @@ final class SqlSession implements Session {
       }
       case SqlStatement.Commit _ -> {
         if (transaction.getStatus() == TransactionStatus.FAILED) {
-          return executeCommand(new SqlStatement.Rollback());
+          transaction.endFailedBlock();
+          return new SqlStatement.Rollback().getTag();
         }
         commitTransaction();
       }
@@ -404,16 +410,21 @@ final class SqlSession implements Session {
   }
 
   private void createSavepoint(String name) {
-    if (transaction.hasPendingChange()) {
-      try (RunningStatement statement = startStatement("SAVEPOINT", List.of(), 0)) {
-        statement.logOnlyFailure();
-        statement.runStep(() -> {
-          transaction.prepareSavepoint(statement.getContext());
-          return name;
-        });
+    try {
+      if (transaction.hasPendingChange()) {
+        try (RunningStatement statement = startStatement("SAVEPOINT", List.of(), 0)) {
+          statement.logOnlyFailure();
+          statement.runStep(() -> {
+            transaction.prepareSavepoint(statement.getContext());
+            return name;
+          });
+        }
       }
+      transaction.createSavepoint(name);
+    } catch (RuntimeException | Error failure) {
+      transaction.recordSavepointFailure();
+      throw failure;
     }
-    transaction.createSavepoint(name);
   }
 
   private void setValues(Map<String, String> values, boolean local) {

@@ -112,8 +112,20 @@ final class PendingChanges {
   void stageDefinition(QueryContext context) {
     Definition staged = definition;
     definition = null;
-    if (staged != null) {
+    if (staged == null) {
+      return;
+    }
+    try {
       stageChanges(staged.loadVersion, () -> staged.action.accept(context));
+    } catch (SqlException failure) {
+      // The statement may be acknowledged already, so its error recurs until a rollback.
+      definition =
+          new Definition(
+              _ -> {
+                throw failure;
+              },
+              staged.loadVersion);
+      throw failure;
     }
   }
 
@@ -131,12 +143,16 @@ final class PendingChanges {
     for (PendingLoad pending : List.copyOf(loadsByTable.values())) {
       if (isSelectedTable.test(pending.table.id())) {
         int stagedCount = database.getStagedCount();
-        stageChanges(Long.MAX_VALUE, () -> pending.load.commit(context));
-        stagedLoads.add(
-            new StagedLoad(
-                pending.table.id(), pending.settings, database.getStagedCount() == stagedCount));
-        loadsByTable.remove(pending.table.id());
-        pending.load.close();
+        try {
+          stageChanges(Long.MAX_VALUE, () -> pending.load.commit(context));
+        } finally {
+          // A failure ends the load too, so only a rollback to a mark before it can succeed.
+          stagedLoads.add(
+              new StagedLoad(
+                  pending.table.id(), pending.settings, database.getStagedCount() == stagedCount));
+          loadsByTable.remove(pending.table.id());
+          pending.load.close();
+        }
       }
     }
   }

@@ -88,6 +88,12 @@ public final class Transaction {
   /** After a change, an implicit transaction reads the latest version, which includes it. */
   private boolean hasImplicitChange;
 
+  /**
+   * Whether a SAVEPOINT or ROLLBACK TO has failed where PostgreSQL's cannot. A driver that issues
+   * them itself lets its application go on to COMMIT, which must then report an error.
+   */
+  private boolean hasSavepointFailure;
+
   public Transaction(Settings defaults, SessionCursors cursors, SessionDatabase database) {
     this.database = database;
     changes = new PendingChanges(database);
@@ -399,6 +405,7 @@ public final class Transaction {
     cursors.endTransaction(keepsSettings);
     hasImplicitChange = false;
     hasMetadataChange = false;
+    hasSavepointFailure = false;
     releaseSnapshot();
     discardChanges(PendingChanges.Mark.START);
   }
@@ -418,6 +425,28 @@ public final class Transaction {
     status = TransactionStatus.FAILED;
     if (savepoints.getCount() == 0) {
       discardChanges(PendingChanges.Mark.START);
+    }
+  }
+
+  /**
+   * Records a failed SAVEPOINT, before {@link #fail}. A rollback to its name would reach an older
+   * savepoint and discard acknowledged changes, so no savepoint remains.
+   */
+  public void recordSavepointFailure() {
+    if (status == TransactionStatus.IN_BLOCK) {
+      hasSavepointFailure = true;
+      savepoints.clear();
+    }
+  }
+
+  /** Rolls back a failed block for its COMMIT. */
+  public void endFailedBlock() {
+    boolean reportsError = hasSavepointFailure;
+    end(false);
+    if (reportsError) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "the transaction was rolled back because a SAVEPOINT or ROLLBACK TO SAVEPOINT failed; repeat the whole transaction");
     }
   }
 
@@ -445,8 +474,16 @@ public final class Transaction {
 
   public void rollBackToSavepoint(String name) {
     checkAllowsSavepoints();
+    if (hasSavepointFailure && savepoints.getCount() == 0) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "a failed SAVEPOINT has aborted the whole transaction; run ROLLBACK and repeat it");
+    }
     Savepoint savepoint = savepoints.getState(name);
+    // The flag stays set if the changes after the savepoint cannot be discarded.
+    hasSavepointFailure = true;
     discardChanges(savepoint.changes);
+    hasSavepointFailure = false;
     savepoints.removeLaterSavepoints(name);
     cursors.closeLaterCursors(savepoint.cursorDeclarationCount);
     // Discarding a load clears its settings in the savepoints too.

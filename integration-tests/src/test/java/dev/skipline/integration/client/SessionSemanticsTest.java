@@ -49,7 +49,7 @@ class SessionSemanticsTest {
     try (WireClient client = WireClient.logIn(cluster)) {
       client.runQuery("SET TimeZone = 'Asia/Tokyo'");
       for (String other : List.of("$2 = 'x'", "($2 = 'x' OR $2 = 'y')")) {
-        sendStatement(client, "SELECT " + condition + " AND " + other, value, "x");
+        client.sendStatement("SELECT " + condition + " AND " + other, value, "x");
         assertThat(client.synchronize()).isEqualTo("1 2 D:t C:SELECT 1 Z:I");
       }
       client.sendParse("", "SELECT " + condition);
@@ -87,9 +87,9 @@ class SessionSemanticsTest {
     try (WireClient client = WireClient.logIn(cluster)) {
       for (int index = 0; index < oids.size(); index++) {
         client.sendMessage('P', "", sql, (short) 1, oids.get(index));
-        sendValues(client, "a ");
+        client.sendValues("a ");
         client.sendMessage('D', "S");
-        sendValues(client, "a ");
+        client.sendValues("a ");
         assertThat(client.synchronize())
             .as("OID %d", oids.get(index))
             .isEqualTo(
@@ -102,9 +102,7 @@ class SessionSemanticsTest {
   @Test
   void repeatedParameterHasOneTypeIfInferenceFails() throws Exception {
     try (WireClient client = WireClient.logIn(cluster)) {
-      sendStatement(
-          client,
-          """
+      client.sendStatement("""
           SELECT date '2027-01-05' = $1 AND date_trunc($2, t) >= $1
           FROM (VALUES (timestamp '2027-01-05 06:00')) v(t) GROUP BY date_trunc($3, t)
           """,
@@ -118,9 +116,7 @@ class SessionSemanticsTest {
   @Test
   void laterUseOfAParameterHasTheTypeOfTheFirstIfInferenceFails() throws Exception {
     try (WireClient client = WireClient.logIn(cluster)) {
-      sendStatement(
-          client,
-          "SELECT x / 2.0 = $1 OR x = $1 FROM (VALUES (3, now())) v(x, t)"
+      client.sendStatement("SELECT x / 2.0 = $1 OR x = $1 FROM (VALUES (3, now())) v(x, t)"
               + " GROUP BY x, date_trunc($2, t) ORDER BY date_trunc($3, t)",
           "1.5",
           "hour",
@@ -134,13 +130,13 @@ class SessionSemanticsTest {
     cluster.executeSql("CREATE TABLE events (n int)");
     try (WireClient client = WireClient.logIn(cluster)) {
       client.runQuery("SET default_transaction_isolation = 'repeatable read'");
-      sendStatement(client, "SELECT count(*) FROM events");
+      client.sendStatement("SELECT count(*) FROM events");
       client.sendMessage('H');
       for (String expected : List.of("1", "2", "D:0", "C:SELECT 1")) {
         assertThat(client.readMessage()).isEqualTo(expected);
       }
       cluster.copyCsv("events", "1\n");
-      sendStatement(client, "SELECT count(*) FROM events");
+      client.sendStatement("SELECT count(*) FROM events");
       assertThat(client.synchronize()).isEqualTo("1 2 D:0 C:SELECT 1 Z:I");
       assertThat(client.runQuery("TABLE events; CREATE TABLE created (n int); TABLE created"))
           .isEqualTo("T D:1 C:SELECT 1 C:CREATE TABLE T C:SELECT 0 Z:I");
@@ -186,21 +182,4 @@ class SessionSemanticsTest {
   }
 
   /** Sends Parse, Bind and Execute, without Describe or Sync. */
-  private static void sendStatement(WireClient client, String sql, String... values)
-      throws IOException {
-    client.sendParse("", sql);
-    sendValues(client, values);
-  }
-
-  private static void sendValues(WireClient client, String... values) throws IOException {
-    List<Object> fields = new ArrayList<>(List.of("", "", (short) 0, (short) values.length));
-    for (String value : values) {
-      byte[] bytes = value.getBytes(UTF_8);
-      fields.add(bytes.length);
-      fields.add(bytes);
-    }
-    fields.add((short) 0);
-    client.sendMessage('B', fields.toArray());
-    client.sendMessage('E', "", 0);
-  }
 }

@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -102,6 +103,25 @@ final class WireClient implements AutoCloseable {
 
   void sendBind(String portal, String statement) throws IOException {
     sendMessage('B', portal, statement, (short) 0, (short) 0, (short) 0);
+  }
+
+  /** Sends Parse, Bind with untyped text {@code values}, and Execute. */
+  void sendStatement(String sql, String... values)
+      throws IOException {
+    sendParse("", sql);
+    sendValues(values);
+  }
+
+  void sendValues(String... values) throws IOException {
+    List<Object> fields = new ArrayList<>(List.of("", "", (short) 0, (short) values.length));
+    for (String value : values) {
+      byte[] bytes = value.getBytes(UTF_8);
+      fields.add(bytes.length);
+      fields.add(bytes);
+    }
+    fields.add((short) 0);
+    sendMessage('B', fields.toArray());
+    sendMessage('E', "", 0);
   }
 
   String runQuery(String sql) throws IOException {

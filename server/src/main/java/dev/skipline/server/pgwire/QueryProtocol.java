@@ -43,6 +43,9 @@ final class QueryProtocol implements AutoCloseable {
   /** A body is read in pieces, joined and decoded. */
   private static final int MESSAGE_COPIES = 4;
 
+  /** A body up to this size, such as a driver's SAVEPOINT, is read even without free memory. */
+  private static final int MAX_UNCHARGED_BODY_BYTES = 256;
+
   private final Session session;
   private final MessageReader reader;
   private final MessageWriter writer;
@@ -181,8 +184,11 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private MessageBody readBody() throws IOException {
-    messageMemory.setBytes(
-        (long) MESSAGE_COPIES * Math.min(reader.getBodyLength(), MessageReader.MAX_MESSAGE_BYTES));
+    if (reader.getBodyLength() > MAX_UNCHARGED_BODY_BYTES) {
+      messageMemory.setBytes(
+          (long) MESSAGE_COPIES
+              * Math.min(reader.getBodyLength(), MessageReader.MAX_MESSAGE_BYTES));
+    }
     return reader.readBody();
   }
 
