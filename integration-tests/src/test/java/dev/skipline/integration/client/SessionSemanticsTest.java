@@ -1,12 +1,9 @@
 package dev.skipline.integration.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -102,7 +99,8 @@ class SessionSemanticsTest {
   @Test
   void repeatedParameterHasOneTypeIfInferenceFails() throws Exception {
     try (WireClient client = WireClient.logIn(cluster)) {
-      client.sendStatement("""
+      client.sendStatement(
+          """
           SELECT date '2027-01-05' = $1 AND date_trunc($2, t) >= $1
           FROM (VALUES (timestamp '2027-01-05 06:00')) v(t) GROUP BY date_trunc($3, t)
           """,
@@ -116,7 +114,8 @@ class SessionSemanticsTest {
   @Test
   void laterUseOfAParameterHasTheTypeOfTheFirstIfInferenceFails() throws Exception {
     try (WireClient client = WireClient.logIn(cluster)) {
-      client.sendStatement("SELECT x / 2.0 = $1 OR x = $1 FROM (VALUES (3, now())) v(x, t)"
+      client.sendStatement(
+          "SELECT x / 2.0 = $1 OR x = $1 FROM (VALUES (3, now())) v(x, t)"
               + " GROUP BY x, date_trunc($2, t) ORDER BY date_trunc($3, t)",
           "1.5",
           "hour",

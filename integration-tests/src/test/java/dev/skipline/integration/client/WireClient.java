@@ -106,8 +106,7 @@ final class WireClient implements AutoCloseable {
   }
 
   /** Sends Parse, Bind with untyped text {@code values}, and Execute. */
-  void sendStatement(String sql, String... values)
-      throws IOException {
+  void sendStatement(String sql, String... values) throws IOException {
     sendParse("", sql);
     sendValues(values);
   }
