@@ -1,5 +1,6 @@
 package dev.skipline.ingest.learning;
 
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.FatalErrors;
@@ -32,7 +33,6 @@ public final class Learner implements AutoCloseable {
   public static final RpcMethod<Empty, WorkloadLog.Report> GET_REPORT =
       new RpcMethod<>("learning.getReport", Empty.class, WorkloadLog.Report.class).asBulk();
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Learner.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private final CatalogClient catalog;
@@ -85,7 +85,7 @@ public final class Learner implements AutoCloseable {
           try {
             while (!isClosed) {
               CatalogState state = catalog.getCachedState();
-              preparation.accept(state);
+              BackgroundSteps.tryAction("A step of " + name, () -> preparation.accept(state));
               boolean hasWork = false;
               for (Table table : state.tables().values()) {
                 hasWork |= state.isLearning() && runStep(table, step);
@@ -101,18 +101,9 @@ public final class Learner implements AutoCloseable {
   }
 
   private boolean runStep(Table table, Predicate<Table> step) {
-    try {
-      return step.test(table);
-    } catch (RuntimeException | OutOfMemoryError failure) {
-      FatalErrors.exitIfFatal(failure);
-      if (!isClosed) {
-        LOGGER.warn(
-            "Learning for table {} failed and will be retried: {}",
-            table.schema().name(),
-            failure.toString());
-      }
-      return false;
-    }
+    return !isClosed
+        && BackgroundSteps.tryStep(
+            "Learning for table " + table.schema().name(), () -> step.test(table));
   }
 
   @Override

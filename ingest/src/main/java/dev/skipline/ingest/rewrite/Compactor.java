@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
@@ -52,7 +53,7 @@ public final class Compactor {
   private static final int MIN_PERIODIC_LOAD_COUNT = 4;
   private static final long MIN_POLL_MILLIS = 5;
 
-  private record DayKey(long tableId, int projectionId, int day) {}
+  record DayKey(long tableId, int projectionId, int day) {}
 
   /**
    * When this leader first saw the day with its current number of base rows.
@@ -99,6 +100,14 @@ public final class Compactor {
   /** Starts the jobs that are due and fit, then waits up to {@code timeout} for any job to end. */
   void runJobs(Duration timeout) throws InterruptedException {
     CatalogState state = CLOCK_RATE == 1 ? catalog.getCachedState() : readFreshState();
+    BackgroundSteps.tryAction("The start of compactions", () -> startJobs(state));
+    if (finishedJobs.tryAcquire(
+        Math.max(MIN_POLL_MILLIS, timeout.toMillis() / CLOCK_RATE), TimeUnit.MILLISECONDS)) {
+      finishedJobs.drainPermits();
+    }
+  }
+
+  private void startJobs(CatalogState state) {
     int maxJobCount = Math.max(MIN_JOB_COUNT, state.nodes().size() / NODES_PER_JOB);
     NavigableMap<DayKey, List<Part>> merges = findMerges(state);
     while (!merges.isEmpty() && runningJobCount.get() < maxJobCount) {
@@ -115,10 +124,6 @@ public final class Compactor {
       claimedDays.addAll(days);
       runningJobCount.incrementAndGet();
       Thread.startVirtualThread(() -> runJob(tableId, plan, days));
-    }
-    if (finishedJobs.tryAcquire(
-        Math.max(MIN_POLL_MILLIS, timeout.toMillis() / CLOCK_RATE), TimeUnit.MILLISECONDS)) {
-      finishedJobs.drainPermits();
     }
   }
 
@@ -142,7 +147,7 @@ public final class Compactor {
   }
 
   /** Indexes and rollups are cheap to merge and come first; most queries read the newest days. */
-  private NavigableMap<DayKey, List<Part>> findMerges(CatalogState state) {
+  NavigableMap<DayKey, List<Part>> findMerges(CatalogState state) {
     NavigableMap<DayKey, List<Part>> merges =
         new TreeMap<>(
             Comparator.<DayKey, Boolean>comparing(key -> key.projectionId == Projection.BASE_ID)
@@ -151,9 +156,26 @@ public final class Compactor {
                 .thenComparingInt(DayKey::projectionId));
     Map<DayKey, DayActivity> previousActivities = activities;
     activities = new HashMap<>();
-    long nowNanos = System.nanoTime();
     Set<Long> reservedLoads = state.collectReservedLoads();
     for (Table table : state.tables().values()) {
+      BackgroundSteps.tryAction(
+          "The compaction planning of table " + table.schema().name(),
+          () -> merges.putAll(findTableMerges(state, table, reservedLoads, previousActivities)));
+    }
+    failureCounts
+        .keySet()
+        .removeIf(key -> !activities.containsKey(new DayKey(key.tableId, Projection.BASE_ID, key.day)));
+    claimedDays.forEach(merges::remove);
+    return merges;
+  }
+
+  private Map<DayKey, List<Part>> findTableMerges(
+      CatalogState state,
+      Table table,
+      Set<Long> reservedLoads,
+      Map<DayKey, DayActivity> previousActivities) {
+    Map<DayKey, List<Part>> merges = new HashMap<>();
+    long nowNanos = System.nanoTime();
       long tableId = table.schema().id();
       Predicate<Part> isMergeable =
           Retention.selectPendingParts(table, parts -> areReadable(parts, state)).negate();
@@ -200,8 +222,6 @@ public final class Compactor {
               merges.put(key, parts);
             }
           });
-    }
-    claimedDays.forEach(merges::remove);
     return merges;
   }
 
@@ -233,14 +253,13 @@ public final class Compactor {
   private void runJob(long tableId, RewritePlan plan, List<DayKey> days) {
     Duration retryDelay = Duration.ZERO;
     try {
-      mergeParts(tableId, plan);
-      days.forEach(failureCounts::remove);
-    } catch (RuntimeException | OutOfMemoryError failure) {
-      FatalErrors.exitIfFatal(failure);
-      LOGGER.warn(
-          "A compaction of table {} failed and will be retried: {}", tableId, failure.toString());
-      days.forEach(day -> failureCounts.merge(day, 1, Integer::sum));
-      retryDelay = FAILURE_DELAY.multipliedBy(failureCounts.getOrDefault(days.getFirst(), 1));
+      if (BackgroundSteps.tryAction(
+          "A compaction of table " + tableId, () -> mergeParts(tableId, plan))) {
+        days.forEach(failureCounts::remove);
+      } else {
+        days.forEach(day -> failureCounts.merge(day, 1, Integer::sum));
+        retryDelay = FAILURE_DELAY.multipliedBy(failureCounts.getOrDefault(days.getFirst(), 1));
+      }
     } finally {
       runningJobCount.decrementAndGet();
       finishedJobs.release();

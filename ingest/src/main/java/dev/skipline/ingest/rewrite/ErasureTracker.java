@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import dev.skipline.ingest.BackgroundSteps;
 import com.google.common.base.Suppliers;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.BackupState;
@@ -72,7 +73,10 @@ final class ErasureTracker {
     Supplier<Set<FileId>> referencedFiles = Suppliers.memoize(() -> collectReferencedFiles(state));
     boolean hasAdvanced = false;
     for (Erasure erasure : erasures) {
-      hasAdvanced |= advanceErasure(erasure, state, referencedFiles);
+      hasAdvanced |=
+          BackgroundSteps.tryStep(
+              "A step of erasure " + erasure.id(),
+              () -> advanceErasure(erasure, state, referencedFiles));
     }
     if (hasAdvanced) {
       catalog.readState().close();

@@ -58,8 +58,10 @@ public final class Retention {
       List<Part> dayParts =
           table
               .streamDeclaredParts()
-              .flatMap(parts -> parts.getCalendarDays().headMap(firstKeptDay).values().stream())
-              .flatMap(List::stream)
+              .flatMap(parts ->
+                  parts.getCalendarDays().entrySet().stream()
+                      .takeWhile(day -> day.getKey() < firstKeptDay))
+              .flatMap(day -> day.getValue().stream())
               .toList();
       List<Part> strayParts =
           table.getParts(Projection.BASE_ID).getStrayDays().values().stream()
@@ -236,6 +238,7 @@ public final class Retention {
         .copyRows(parts, part -> Stream.of(restrictTimes.apply(part)), selectedLoads::contains);
   }
 
+  /** The result may precede every calendar day, and so lie among the numbers of stray days. */
   private static int findFirstKeptDay(TableSchema schema) {
     return (int) (LocalDate.now(ZoneOffset.UTC).toEpochDay() - schema.retentionDays());
   }

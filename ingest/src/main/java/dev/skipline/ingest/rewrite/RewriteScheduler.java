@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.core.error.FatalErrors;
@@ -83,29 +84,15 @@ public final class RewriteScheduler implements AutoCloseable {
   }
 
   private static void pollErasures(ErasureTracker erasures) throws InterruptedException {
-    try {
-      if (erasures.advanceErasures()) {
-        return;
-      }
-    } catch (RuntimeException | OutOfMemoryError failure) {
-      FatalErrors.exitIfFatal(failure);
-      LOGGER.warn("A step of an erasure failed and will be retried: {}", failure.toString());
+    if (!BackgroundSteps.tryStep("The tracking of erasures", erasures::advanceErasures)) {
+      Thread.sleep(POLL_INTERVAL);
     }
-    Thread.sleep(POLL_INTERVAL);
   }
 
   private void pollTables(Duration interval, Consumer<Table> action) throws InterruptedException {
-
     for (Table table : catalog.getCachedState().tables().values()) {
-      try {
-        action.accept(table);
-      } catch (RuntimeException | OutOfMemoryError failure) {
-        FatalErrors.exitIfFatal(failure);
-        LOGGER.warn(
-            "A rewrite of table {} failed and will be retried: {}",
-            table.schema().name(),
-            failure.toString());
-      }
+      BackgroundSteps.tryAction(
+          "A rewrite of table " + table.schema().name(), () -> action.accept(table));
     }
     Thread.sleep(interval);
   }

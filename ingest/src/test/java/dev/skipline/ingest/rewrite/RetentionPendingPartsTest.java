@@ -45,6 +45,14 @@ class RetentionPendingPartsTest {
     assertThat(parts).noneMatch(Retention.selectPendingParts(createTable(30), _ -> false));
   }
 
+  @Test
+  void selectsNoPartIfRetentionPrecedesEveryDate() {
+    for (int retentionDays : List.of(5_000_000, 1_900_000_000, Integer.MAX_VALUE)) {
+      assertThat(parts)
+          .noneMatch(Retention.selectPendingParts(createTable(retentionDays), _ -> true));
+    }
+  }
+
   private Table createTable(int retentionDays) {
     return new Table(
         new TableSchema(1, "calls", 1, List.of(DAY), DAY.id(), List.of(), List.of(), retentionDays),

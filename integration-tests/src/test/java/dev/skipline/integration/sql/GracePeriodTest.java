@@ -114,6 +114,17 @@ class GracePeriodTest extends SqlTestBase {
   }
 
   @Test
+  void keepsRowsAndMergesUnderMaximumRetention() throws Exception {
+    createTable("permanent");
+    executeSql("ALTER TABLE permanent SET (retention_days = " + Integer.MAX_VALUE + ")");
+    for (int load = 1; load <= 8; load++) {
+      copyLoad("permanent", "l" + load, load);
+    }
+    waitUntilMerged("permanent");
+    assertSum("permanent", 3 * 36);
+  }
+
+  @Test
   void restoresDroppedTableAfterDiskLossAndRestart() throws Exception {
     createTable("dropped");
     copyLoad("dropped", "a", 1);

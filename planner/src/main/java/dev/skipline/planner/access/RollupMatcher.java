@@ -42,9 +42,12 @@ public final class RollupMatcher {
   /** A joined column with more time zones is not examined. */
   private static final int MAX_ZONE_COUNT = 64;
 
-  /** Each query asks again about the same keys of the catalog's rollups. */
+  /**
+   * Each query asks again about the same keys of the catalog's rollups. A bucket references its key,
+   * so a strong value would keep the entry for ever.
+   */
   private static final LoadingCache<Expression, Optional<TimeBucket>> BUCKETS_BY_KEY =
-      Caffeine.newBuilder().weakKeys().build(key -> Optional.ofNullable(TimeBucket.of(key)));
+      Caffeine.newBuilder().weakKeys().weakValues().build(key -> Optional.ofNullable(TimeBucket.of(key)));
 
   private final List<Expression> keys;
   private final List<AggregateCall> aggregates;

@@ -1,5 +1,6 @@
 package dev.skipline.planner.access;
 
+import java.lang.ref.WeakReference;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,6 +115,19 @@ class RollupMatcherTest {
     }
     return new Table(
         schema, Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)));
+  }
+
+  @Test
+  void matcherRetainsNoKeyAfterItsUse() {
+    ColumnReference column = new ColumnReference(7, DataType.TIMESTAMPTZ);
+    Expression key = requireNonNull(new Coarsening(column, MINUTE_MICROS).toExpression());
+    WeakReference<Expression> reference = new WeakReference<>(key);
+    assertThat(new RollupMatcher(List.of(key), List.of(), createTable(column)).getBuckets())
+        .hasSize(1);
+    assertThat(Coarsening.parseKey(key)).isNotNull();
+    key = column;
+    System.gc();
+    assertThat(reference.get()).as("the key that %s replaced", key).isNull();
   }
 
   @Test
