@@ -1,12 +1,12 @@
 package dev.skipline.ingest.learning;
 
-import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.planner.access.workload.WorkloadLog;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.Empty;
@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link Advisor} and the {@link LearnedBuilder} on the catalog leader. The projections

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.rewrite;
 
-import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
@@ -9,9 +8,9 @@ import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.PartReference;
-import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -164,7 +163,8 @@ public final class Compactor {
     }
     failureCounts
         .keySet()
-        .removeIf(key -> !activities.containsKey(new DayKey(key.tableId, Projection.BASE_ID, key.day)));
+        .removeIf(
+            key -> !activities.containsKey(new DayKey(key.tableId, Projection.BASE_ID, key.day)));
     claimedDays.forEach(merges::remove);
     return merges;
   }
@@ -176,52 +176,51 @@ public final class Compactor {
       Map<DayKey, DayActivity> previousActivities) {
     Map<DayKey, List<Part>> merges = new HashMap<>();
     long nowNanos = System.nanoTime();
-      long tableId = table.schema().id();
-      Predicate<Part> isMergeable =
-          Retention.selectPendingParts(table, parts -> areReadable(parts, state)).negate();
-      table
-          .getParts(Projection.BASE_ID)
-          .getPartsByDay()
-          .forEach((day, baseParts) -> {
-            DayKey baseKey = new DayKey(tableId, Projection.BASE_ID, day);
-            long rowCount = baseParts.stream().mapToLong(Part::rowCount).sum();
-            DayActivity previous = previousActivities.get(baseKey);
-            DayActivity activity =
-                previous != null
-                    ? previous.recordRowCount(rowCount, nowNanos)
-                    : new DayActivity(rowCount, nowNanos, 1, Long.MAX_VALUE);
-            activities.put(baseKey, activity);
-            // The removal of a load would fail the merge, or the merge the removal.
-            if (holdsAny(baseParts, reservedLoads)) {
-              return;
-            }
-            table
-                .partsByProjection()
-                .forEach((projectionId, parts) -> {
-                  List<Part> merged =
-                      CompactionPolicy.selectRewrite(
-                          table.schema(),
-                          parts.getDayParts(day).stream().filter(isMergeable).toList(),
-                          Duration.ofNanos(nowNanos - activity.changeNanos)
-                              .multipliedBy(CLOCK_RATE),
-                          activity.getLoadInterval().multipliedBy(CLOCK_RATE));
-                  if (!merged.isEmpty() && areReadable(merged, state)) {
-                    merges.put(new DayKey(tableId, projectionId, day), merged);
-                  }
-                });
-          });
-      for (List<Part> outdated : BucketCountPolicy.listOutdatedParts(table, state.nodes().size())) {
-        Part first = outdated.getFirst();
-        if (areReadable(outdated, state)) {
-          merges.putIfAbsent(new DayKey(tableId, first.projectionId(), first.day()), outdated);
-        }
+    long tableId = table.schema().id();
+    Predicate<Part> isMergeable =
+        Retention.selectPendingParts(table, parts -> areReadable(parts, state)).negate();
+    table
+        .getParts(Projection.BASE_ID)
+        .getPartsByDay()
+        .forEach((day, baseParts) -> {
+          DayKey baseKey = new DayKey(tableId, Projection.BASE_ID, day);
+          long rowCount = baseParts.stream().mapToLong(Part::rowCount).sum();
+          DayActivity previous = previousActivities.get(baseKey);
+          DayActivity activity =
+              previous != null
+                  ? previous.recordRowCount(rowCount, nowNanos)
+                  : new DayActivity(rowCount, nowNanos, 1, Long.MAX_VALUE);
+          activities.put(baseKey, activity);
+          // The removal of a load would fail the merge, or the merge the removal.
+          if (holdsAny(baseParts, reservedLoads)) {
+            return;
+          }
+          table
+              .partsByProjection()
+              .forEach((projectionId, parts) -> {
+                List<Part> merged =
+                    CompactionPolicy.selectRewrite(
+                        table.schema(),
+                        parts.getDayParts(day).stream().filter(isMergeable).toList(),
+                        Duration.ofNanos(nowNanos - activity.changeNanos).multipliedBy(CLOCK_RATE),
+                        activity.getLoadInterval().multipliedBy(CLOCK_RATE));
+                if (!merged.isEmpty() && areReadable(merged, state)) {
+                  merges.put(new DayKey(tableId, projectionId, day), merged);
+                }
+              });
+        });
+    for (List<Part> outdated : BucketCountPolicy.listOutdatedParts(table, state.nodes().size())) {
+      Part first = outdated.getFirst();
+      if (areReadable(outdated, state)) {
+        merges.putIfAbsent(new DayKey(tableId, first.projectionId(), first.day()), outdated);
       }
-      groupErasedParts(state, tableId)
-          .forEach((key, parts) -> {
-            if (areReadable(parts, state) && !holdsAny(parts, reservedLoads)) {
-              merges.put(key, parts);
-            }
-          });
+    }
+    groupErasedParts(state, tableId)
+        .forEach((key, parts) -> {
+          if (areReadable(parts, state) && !holdsAny(parts, reservedLoads)) {
+            merges.put(key, parts);
+          }
+        });
     return merges;
   }
 

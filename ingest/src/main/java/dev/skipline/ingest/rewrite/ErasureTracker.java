@@ -1,6 +1,5 @@
 package dev.skipline.ingest.rewrite;
 
-import dev.skipline.ingest.BackgroundSteps;
 import com.google.common.base.Suppliers;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.BackupState;
@@ -10,6 +9,7 @@ import dev.skipline.catalog.state.Erasure;
 import dev.skipline.catalog.state.Erasure.Phase;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.worker.read.ErasureService;

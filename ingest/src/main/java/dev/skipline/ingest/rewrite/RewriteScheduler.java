@@ -1,6 +1,5 @@
 package dev.skipline.ingest.rewrite;
 
-import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.core.error.FatalErrors;
@@ -8,6 +7,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.ingest.worker.OutdatedRollups;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;

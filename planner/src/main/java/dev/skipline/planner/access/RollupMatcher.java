@@ -43,11 +43,14 @@ public final class RollupMatcher {
   private static final int MAX_ZONE_COUNT = 64;
 
   /**
-   * Each query asks again about the same keys of the catalog's rollups. A bucket references its key,
-   * so a strong value would keep the entry for ever.
+   * Each query asks again about the same keys of the catalog's rollups. A bucket references its
+   * key, so a strong value would keep the entry for ever.
    */
   private static final LoadingCache<Expression, Optional<TimeBucket>> BUCKETS_BY_KEY =
-      Caffeine.newBuilder().weakKeys().weakValues().build(key -> Optional.ofNullable(TimeBucket.of(key)));
+      Caffeine.newBuilder()
+          .weakKeys()
+          .weakValues()
+          .build(key -> Optional.ofNullable(TimeBucket.of(key)));
 
   private final List<Expression> keys;
   private final List<AggregateCall> aggregates;

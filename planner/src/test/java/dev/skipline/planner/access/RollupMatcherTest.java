@@ -1,6 +1,5 @@
 package dev.skipline.planner.access;
 
-import java.lang.ref.WeakReference;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +26,7 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
+import java.lang.ref.WeakReference;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
