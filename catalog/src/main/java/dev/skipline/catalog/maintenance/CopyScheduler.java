@@ -7,7 +7,6 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.raft.LeaderTerm;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.catalog.state.PartReference;
 import dev.skipline.catalog.state.ReplicaChange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.rpc.RpcClient;
@@ -121,11 +120,22 @@ final class CopyScheduler {
       }
     } while (getPendingCount() > 0 && System.nanoTime() - deadlineNanos < 0);
     try {
-      changesByPlannedPosition.forEach((position, changes) ->
-          term.commitCommand(new CatalogCommand.ChangeReplicas(position, changes)));
+      changesByPlannedPosition.forEach(this::commitChanges);
     } finally {
       changesByPlannedPosition.clear();
     }
+  }
+
+  /** Names each file's current part, which the catalog requires until an upgrade is finalized. */
+  private void commitChanges(long plannedPosition, List<ReplicaChange> changes) {
+    CatalogState state = term.getState();
+    term.commitCommand(
+        new CatalogCommand.ChangeReplicas(
+            plannedPosition,
+            changes.stream()
+                .map(change -> change.resolvePart(state))
+                .filter(Objects::nonNull)
+                .toList()));
   }
 
   /** Returns false if the task has to wait for a free node. */
@@ -143,7 +153,7 @@ final class CopyScheduler {
       return false;
     }
     StoredFile file = task.getFile();
-    if (state.findPart(task.liveFile().tableId(), PartReference.of(task.liveFile().part())) == null
+    if (task.toChange().resolvePart(state) == null
         || (targetId != null && view.isTombstoned(file.id(), targetId))) {
       return true;
     }

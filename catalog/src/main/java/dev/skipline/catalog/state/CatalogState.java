@@ -2,7 +2,12 @@ package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.PartSet;
+import java.util.HashMap;
+import java.util.function.LongPredicate;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Namespace;
@@ -308,17 +313,37 @@ public record CatalogState(
   }
 
   /**
-   * Returns {@code part} with its current replicas; unchanged if it is neither live nor retained.
+   * Returns {@code part} with the current replicas of each file that is live or retained, even if a
+   * DELETE has since given it another deletion vector.
    */
   public Part findCurrentPart(Part part) {
-    PartReference reference = PartReference.of(part);
+    Map<FileId, StoredFile> currentFiles = new HashMap<>();
+    streamDayParts(part.projectionId(), part.day(), _ -> true)
+        .filter(other ->
+            other.manifest().id().equals(part.manifest().id())
+                || other.getId().equals(part.getId()))
+        .forEach(other -> listFiles(other).forEach(file -> currentFiles.put(file.id(), file)));
+    return part.mapFiles(file -> currentFiles.getOrDefault(file.id(), file));
+  }
+
+  /**
+   * Returns the parts of one projection and day that are live or retained in the tables that {@code
+   * isTableId} accepts, or that backups hold.
+   */
+  Stream<Part> streamDayParts(int projectionId, int day, LongPredicate isTableId) {
+    Stream<Map<Integer, PartSet>> partSets =
+        Stream.concat(
+            tables.values().stream()
+                .filter(table -> isTableId.test(table.schema().id()))
+                .map(Table::partsByProjection),
+            Maps.filterKeys(retained.partsByTable(), isTableId::test).values().stream());
     return Stream.concat(
-            tables.values().stream().map(Table::partsByProjection),
-            retained.partsByTable().values().stream())
-        .map(reference::findPart)
-        .filter(Objects::nonNull)
-        .findAny()
-        .orElse(requireNonNullElse(retained.holds().findPart(part.getId()), part));
+        partSets.flatMap(
+            sets -> sets.getOrDefault(projectionId, PartSet.EMPTY).getDayParts(day).stream()),
+        retained
+            .holds()
+            .streamParts()
+            .filter(part -> part.projectionId() == projectionId && part.day() == day));
   }
 
   /** Returns whether the write has committed or aborted, so that it can add no more files. */

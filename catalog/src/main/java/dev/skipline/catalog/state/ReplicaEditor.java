@@ -20,8 +20,13 @@ final class ReplicaEditor {
 
   int changeReplicas(CatalogCommand.ChangeReplicas command) {
     Set<FileId> changedFiles = new HashSet<>();
-    for (ReplicaChange change : command.changes()) {
-      if (!changedFiles.contains(change.fileId())
+    for (ReplicaChange planned : command.changes()) {
+      ReplicaChange change =
+          editor.previous.featureLevel() >= ReplicaChange.FEATURE_LEVEL
+              ? planned.resolvePart(editor.previous)
+              : planned;
+      if (change != null
+          && !changedFiles.contains(change.fileId())
           && applyChange(change, command.plannedPosition())) {
         changedFiles.add(change.fileId());
       }

@@ -9,10 +9,12 @@ import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A running query finds the replicas that repair has given a part of its snapshot. */
+/** Repair, and a running query, follow a file through the changes of its part. */
 class PartRelocationTest {
   private static final List<Integer> ORIGINAL_REPLICAS = List.of(1, 2, 3);
   private static final List<Integer> REPAIRED_REPLICAS = List.of(4, 2, 3);
@@ -20,23 +22,99 @@ class PartRelocationTest {
   enum Change {
     NONE,
     DROP_LOAD,
-    DROP_TABLE
+    DROP_TABLE,
+    COMPACTION_DURING_BACKUP
   }
+
+  private TestCatalog catalog = new TestCatalog(4, 3);
 
   @ParameterizedTest
   @EnumSource
   void findsTheRepairedReplicasOfLiveAndRetainedParts(Change change) {
-    TestCatalog catalog = new TestCatalog(4, 3);
-    catalog.changeSchema(TestCatalog.createTable("calls"));
-    var schema = catalog.getTable().schema();
-    long writeId = catalog.beginWrite();
-    StoredFile file = new StoredFile(new FileId(writeId, 0), 100, 0, ORIGINAL_REPLICAS);
-    Part part =
-        TestCatalog.createPart(
-            Projection.BASE_ID, TestCatalog.TODAY, 10, List.of(writeId), List.of(file));
-    catalog.submitCommand(
-        Commit.of(writeId, schema, List.of(), List.of(part)).withLoad("hour", "content"));
+    Part part = loadPart();
+    var repair = planRepair(part, part.manifest());
+    applyChange(change, part);
 
+    assertThat(catalog.submitCommand(repair)).isOne();
+    assertThat(catalog.getState().findCurrentPart(part).manifest().replicas())
+        .isEqualTo(REPAIRED_REPLICAS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsACopyThatBeganBeforeDeletes(Change change) {
+    Part part = loadPart();
+    var repair = planRepair(part, part.segments().getFirst());
+    applyChange(change, deleteRow(deleteRow(part)));
+
+    assertThat(catalog.submitCommand(repair)).isOne();
+    Part located = catalog.getState().findCurrentPart(part);
+    assertThat(located.segments().getFirst().replicas()).isEqualTo(REPAIRED_REPLICAS);
+    assertThat(located.deletions()).isNull();
+    assertThat(catalog.getState().getNodeFiles(4).storedBytes()).isEqualTo(100);
+  }
+
+  @Test
+  void distinguishesAPartFromItsSupersededVectorThatABackupHolds() {
+    Part part = deleteRow(loadPart());
+    var segmentRepair = planRepair(part, part.segments().getFirst());
+    var vectorRepair = planRepair(part, part.deletions().file());
+    beginBackup();
+    deleteRow(part);
+
+    assertThat(catalog.submitCommand(segmentRepair)).isOne();
+    assertThat(catalog.submitCommand(vectorRepair)).isOne();
+    assertThat(CatalogState.listFiles(catalog.getState().findCurrentPart(part)))
+        .extracting(StoredFile::replicas)
+        .containsExactly(REPAIRED_REPLICAS, ORIGINAL_REPLICAS, REPAIRED_REPLICAS);
+  }
+
+  @Test
+  void skipsTheCopyOfAReleasedVector() {
+    Part part = deleteRow(loadPart());
+    var repair = planRepair(part, part.deletions().file());
+    deleteRow(part);
+
+    assertThat(catalog.submitCommand(repair)).isZero();
+  }
+
+  @Test
+  void requiresTheCurrentPartUntilTheUpgradeIsFinalized() {
+    catalog = new TestCatalog(4, 3, 5);
+    Part part = loadPart();
+    var repair = planRepair(part, part.segments().getFirst());
+    deleteRow(part);
+
+    assertThat(catalog.submitCommand(repair)).isZero();
+    ReplicaChange resolved = repair.changes().getFirst().resolvePart(catalog.getState());
+    assertThat(
+            catalog.submitCommand(
+                new CatalogCommand.ChangeReplicas(repair.plannedPosition(), List.of(resolved))))
+        .isOne();
+  }
+
+  private Part loadPart() {
+    catalog.changeSchema(TestCatalog.createTable("calls"));
+    long writeId = catalog.beginWrite();
+    Part part = createPart(writeId, 10, List.of(writeId));
+    catalog.submitCommand(
+        Commit.of(writeId, catalog.getTable().schema(), List.of(), List.of(part))
+            .withLoad("hour", "content"));
+    return part;
+  }
+
+  private Part deleteRow(Part part) {
+    long writeId = catalog.beginWrite();
+    Part changed = part.hideRows(createFile(writeId, 0), 1);
+    catalog.submitCommand(
+        Commit.of(writeId, catalog.getTable().schema(), List.of(part), List.of(changed))
+            .withDeletion(new Commit.Deletion(Map.of(part.loadNumbers().getFirst(), 1L), false))
+            .withRowRevisions(catalog.getState()));
+    return changed;
+  }
+
+  private void applyChange(Change change, Part part) {
+    var schema = catalog.getTable().schema();
     switch (change) {
       case NONE -> {}
       case DROP_LOAD ->
@@ -44,16 +122,42 @@ class PartRelocationTest {
               Commit.of(catalog.beginWrite(), schema, List.of(part), List.of())
                   .withRemovedLoads(List.of("hour")));
       case DROP_TABLE -> catalog.changeSchema(new SchemaChange.DropTable(schema.id()));
+      case COMPACTION_DURING_BACKUP -> {
+        beginBackup();
+        long writeId = catalog.beginWrite();
+        Part merged = createPart(writeId, part.rowCount(), part.loadNumbers());
+        catalog.submitCommand(Commit.of(writeId, schema, List.of(part), List.of(merged)).withRowRevisions(catalog.getState()));
+      }
     }
-    var repair =
-        new ReplicaChange(
-            schema.id(), PartReference.of(part), file.id(), ORIGINAL_REPLICAS, REPAIRED_REPLICAS);
-    assertThat(
-            catalog.submitCommand(
-                new CatalogCommand.ChangeReplicas(catalog.getState().position(), List.of(repair))))
-        .isOne();
+  }
 
-    assertThat(catalog.getState().findCurrentPart(part).manifest().replicas())
-        .isEqualTo(REPAIRED_REPLICAS);
+  private void beginBackup() {
+    long backupId = catalog.beginWrite();
+    catalog.submitCommand(new CatalogCommand.HoldParts(backupId, catalog.getState().nextId()));
+  }
+
+  private CatalogCommand.ChangeReplicas planRepair(Part part, StoredFile file) {
+    return new CatalogCommand.ChangeReplicas(
+        catalog.getState().position(),
+        List.of(
+            new ReplicaChange(
+                catalog.getTable().schema().id(),
+                PartReference.of(part),
+                file.id(),
+                ORIGINAL_REPLICAS,
+                REPAIRED_REPLICAS)));
+  }
+
+  private static Part createPart(long writeId, long rowCount, List<Long> loadNumbers) {
+    return TestCatalog.createPart(
+        Projection.BASE_ID,
+        TestCatalog.TODAY,
+        rowCount,
+        loadNumbers,
+        List.of(createFile(writeId, 0), createFile(writeId, 1)));
+  }
+
+  private static StoredFile createFile(long writeId, int index) {
+    return new StoredFile(new FileId(writeId, index), 100, 0, ORIGINAL_REPLICAS);
   }
 }
