@@ -1,28 +1,25 @@
 package dev.skipline.catalog.state;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
-import dev.skipline.storage.part.FileId;
-import dev.skipline.storage.part.PartSet;
-import java.util.HashMap;
-import java.util.function.LongPredicate;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
+import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

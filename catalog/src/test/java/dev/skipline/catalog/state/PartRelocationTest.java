@@ -126,7 +126,9 @@ class PartRelocationTest {
         beginBackup();
         long writeId = catalog.beginWrite();
         Part merged = createPart(writeId, part.rowCount(), part.loadNumbers());
-        catalog.submitCommand(Commit.of(writeId, schema, List.of(part), List.of(merged)).withRowRevisions(catalog.getState()));
+        catalog.submitCommand(
+            Commit.of(writeId, schema, List.of(part), List.of(merged))
+                .withRowRevisions(catalog.getState()));
       }
     }
   }
