@@ -180,5 +180,4 @@ class SessionSemanticsTest {
     }
   }
 
-  /** Sends Parse, Bind and Execute, without Describe or Sync. */
 }
