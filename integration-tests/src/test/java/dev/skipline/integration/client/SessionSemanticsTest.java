@@ -179,5 +179,4 @@ class SessionSemanticsTest {
       assertThat(client.runQuery(sql)).isEqualTo("T D:2 C:SELECT 1 Z:I");
     }
   }
-
 }
