@@ -26,6 +26,7 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
+import java.lang.ref.WeakReference;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +115,19 @@ class RollupMatcherTest {
     }
     return new Table(
         schema, Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)));
+  }
+
+  @Test
+  void matcherRetainsNoKeyAfterItsUse() {
+    ColumnReference column = new ColumnReference(7, DataType.TIMESTAMPTZ);
+    Expression key = requireNonNull(new Coarsening(column, MINUTE_MICROS).toExpression());
+    WeakReference<Expression> reference = new WeakReference<>(key);
+    assertThat(new RollupMatcher(List.of(key), List.of(), createTable(column)).getBuckets())
+        .hasSize(1);
+    assertThat(Coarsening.parseKey(key)).isNotNull();
+    key = column;
+    System.gc();
+    assertThat(reference.get()).as("the key that %s replaced", key).isNull();
   }
 
   @Test
