@@ -77,10 +77,11 @@ public final class ExpirationJob {
       lock.deleteLocks(Set.copyOf(selection.names()));
 
       List<ObjectStore.Entry> deleted = deleteUnnamedFiles(repository, kept, namedPrefixes);
-      result = new Result(
-          expired.stream().map(Listing::name).toList(),
-          deleted.size(),
-          deleted.stream().mapToLong(ObjectStore.Entry::byteCount).sum());
+      result =
+          new Result(
+              expired.stream().map(Listing::name).toList(),
+              deleted.size(),
+              deleted.stream().mapToLong(ObjectStore.Entry::byteCount).sum());
     }
     VersionPurge.purgeVersions(store, lock.getKey(), namedPrefixes);
     return result;
@@ -92,8 +93,8 @@ public final class ExpirationJob {
     }
   }
 
-  private static List<ObjectStore.Entry> listUnnamedFiles(ObjectStore store, Set<String> namedPrefixes)
-      throws IOException {
+  private static List<ObjectStore.Entry> listUnnamedFiles(
+      ObjectStore store, Set<String> namedPrefixes) throws IOException {
     return store.listObjects(BackupRepository.FILES).stream()
         .filter(entry -> BackupRepository.isUnnamedFileKey(entry.key(), namedPrefixes))
         .toList();

@@ -1,19 +1,18 @@
 package dev.skipline.backup;
 
-import dev.skipline.backup.transfer.FileTransfers.ObjectState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import dev.skipline.backup.transfer.FileMover;
 import dev.skipline.backup.transfer.FileTransfers;
+import dev.skipline.backup.transfer.FileTransfers.ObjectState;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.storage.part.FileId;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

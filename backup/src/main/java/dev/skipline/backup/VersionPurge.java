@@ -1,13 +1,12 @@
 package dev.skipline.backup;
 
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.Collections;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.backup.store.ObjectStore.Version;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
 
 /** Deletes what a versioned bucket keeps of deleted objects. It changes no visible object. */
 final class VersionPurge {
@@ -44,8 +43,7 @@ final class VersionPurge {
     }
   }
 
-  private static void deleteVersions(ObjectStore store, List<Version> versions)
-      throws IOException {
+  private static void deleteVersions(ObjectStore store, List<Version> versions) throws IOException {
     ObjectTasks.runTasks(versions, store::deleteVersion);
     if (!Collections.disjoint(Set.copyOf(versions), store.listDeletedVersions(""))) {
       throw new IOException("a version is listed after its deletion");

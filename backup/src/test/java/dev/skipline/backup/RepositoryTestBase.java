@@ -1,16 +1,10 @@
 package dev.skipline.backup;
 
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.skipline.backup.BackupRepository.Listing;
-import dev.skipline.backup.BackupRepository.State;
-import dev.skipline.backup.InterleavedStore.Action;
 import dev.skipline.backup.store.DirectoryStore;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.catalog.files.LocalFile;
-import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
@@ -18,19 +12,14 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.schema.User;
 import dev.skipline.storage.part.FileId;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A location in a directory. It begins with backup 10, which has file 1. */
 abstract class RepositoryTestBase {
@@ -67,7 +56,8 @@ abstract class RepositoryTestBase {
     createBackup(openRepository(), backupId, fileIndexes);
   }
 
-  void createBackup(BackupRepository repository, long backupId, int... fileIndexes) throws Exception {
+  void createBackup(BackupRepository repository, long backupId, int... fileIndexes)
+      throws Exception {
     try (PendingBackup backup = new PendingBackup(repository, createSummary(backupId))) {
       List<LocalFile> reusableFiles = backup.beginBackup(LISTENER);
       for (int index : fileIndexes) {
@@ -81,8 +71,7 @@ abstract class RepositoryTestBase {
   }
 
   /** Deletes the backups {@code names}, and all others but the newest. */
-  static void expireBackups(BackupRepository repository, String... names)
-      throws IOException {
+  static void expireBackups(BackupRepository repository, String... names) throws IOException {
     ExpirationJob.expireBackups(repository, new ExpirationJob.Selection(List.of(names), 1, null));
   }
 

@@ -1,18 +1,21 @@
 package dev.skipline.formats;
 
-import dev.skipline.core.error.SqlState;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.type.Timestamps;
-import java.time.ZoneOffset;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableListMultimap;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.type.TimeZones;
+import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.ZoneOffsets;
+import java.time.ZoneOffset;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Recognizes zone names and local times that PostgreSQL and the writer of a file may read differently. */
+/**
+ * Recognizes zone names and local times that PostgreSQL and the writer of a file may read
+ * differently.
+ */
 final class AmbiguousZones {
   /** India, Ireland and Israel share IST; China, Cuba and North America share CST. */
   private static final Set<String> AMBIGUOUS_ABBREVIATIONS = Set.of("IST", "CST");

@@ -379,7 +379,8 @@ final class HeaderDetector {
     }
     LeadingRow next = candidate.getFirstRow();
     boolean hasTypeNames = RowClassifier.hasOnlyTypeNames(next);
-    if (next.getNumber() != header.getNumber() + 1 || !(hasTypeNames || classifier.isUnderline(next, header))) {
+    if (next.getNumber() != header.getNumber() + 1
+        || !(hasTypeNames || classifier.isUnderline(next, header))) {
       return header.end();
     }
     String content = hasTypeNames ? "type names" : "dashes";
@@ -387,7 +388,9 @@ final class HeaderDetector {
         || next.listValues().size() < layout.fieldCount()) {
       throw createRowError(
           next,
-          "could be a row of " + content + " or data; use --skip-after-header 1 to skip it, or 0 to load it");
+          "could be a row of "
+              + content
+              + " or data; use --skip-after-header 1 to skip it, or 0 to load it");
     }
     report.addNotice("skipped the " + content + " in row " + next.getNumber());
     return next.end();

@@ -53,7 +53,8 @@ record ParquetAnnotations(
 
   static ParquetAnnotations parse(Map<String, String> metadata) {
     var annotations =
-        new ParquetAnnotations(new HashMap<>(), new HashSet<>(), new HashSet<>(), new ArrayList<>());
+        new ParquetAnnotations(
+            new HashMap<>(), new HashSet<>(), new HashSet<>(), new ArrayList<>());
     JsonNode pandas = JSON.readTree(metadata.getOrDefault("pandas", "{}"));
     for (JsonNode index : pandas.path("index_columns")) {
       if (index.path("name").isString()) {
@@ -82,13 +83,15 @@ record ParquetAnnotations(
   private void addArrowFields(String encodedSchema) {
     // An IPC message: an optional continuation marker, an int32 length, and a FlatBuffer.
     ByteBuffer message =
-        ByteBuffer.wrap(Base64.getMimeDecoder().decode(encodedSchema)).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer.wrap(Base64.getMimeDecoder().decode(encodedSchema))
+            .order(ByteOrder.LITTLE_ENDIAN);
     message.position(message.getInt(0) == CONTINUATION_MARKER ? 2 * Integer.BYTES : Integer.BYTES);
     Schema schema = (Schema) Message.getRootAsMessage(message).header(new Schema());
     for (int index = 0; index < schema.fieldsLength(); index++) {
       Field field = schema.fields(index);
       if (field.typeType() == Type.Duration) {
-        durationUnits.put(field.name(), convertUnit(((Duration) field.type(new Duration())).unit()));
+        durationUnits.put(
+            field.name(), convertUnit(((Duration) field.type(new Duration())).unit()));
       } else if (field.typeType() == Type.Timestamp) {
         if (Strings.isNullOrEmpty(((Timestamp) field.type(new Timestamp())).timezone())) {
           localTimestampNames.add(field.name());

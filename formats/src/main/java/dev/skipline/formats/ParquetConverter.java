@@ -303,7 +303,9 @@ final class ParquetConverter {
     } else if (field.kind() == Kind.DATE) {
       Timestamps.checkDate(words[row]);
     }
-    if (refusesRepeatedTimes && field.kind() == Kind.LOCAL_TIMESTAMP && type.kind() == TypeKind.TIMESTAMPTZ) {
+    if (refusesRepeatedTimes
+        && field.kind() == Kind.LOCAL_TIMESTAMP
+        && type.kind() == TypeKind.TIMESTAMPTZ) {
       AmbiguousZones.checkNotRepeated(words[row], zone);
     }
     double value = Double.longBitsToDouble(words[row]);

@@ -1,8 +1,7 @@
 package dev.skipline.formats;
 
-import static java.util.stream.Collectors.toSet;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.toSet;
 
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.FileMetaData;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,13 +110,7 @@ record ParquetFooter(
     for (int i = 0; i < layout.columns().size(); i++) {
       ColumnSchema leaf = leaves.get(layout.fieldIndexes().get(i));
       checkFlat(leaf, options.fileName());
-      fields.add(
-          createField(
-              leaf,
-              layout.columns().get(i),
-              annotations,
-              writer,
-              options));
+      fields.add(createField(leaf, layout.columns().get(i), annotations, writer, options));
       leafIndexes.add(leaf.columnIndex());
     }
     return new ParquetFooter(fields, leafIndexes, metadata.rowGroups(), writer);
@@ -147,7 +141,8 @@ record ParquetFooter(
     Set<String> names =
         annotations.rangeIndexNames().stream().map(FieldLayout::normalizeName).collect(toSet());
     for (Column column : columns) {
-      if (names.contains(FieldLayout.normalizeName(column.name())) && !layout.columns().contains(column)) {
+      if (names.contains(FieldLayout.normalizeName(column.name()))
+          && !layout.columns().contains(column)) {
         throw SqlException.of(
             SqlState.FEATURE_NOT_SUPPORTED,
             "%s: column \"%s\" is a pandas range index, whose values the file does not store; write it with to_parquet(index=True)",

@@ -63,7 +63,8 @@ class ParquetAnnotationTest {
             builder.createString("ARROW:extension:name"),
             builder.createString("pandas.period"));
     int metadata = Field.createCustomMetadataVector(builder, new int[] {extension});
-    String schema = encodeArrowSchema(builder, Type.Int, Int.createInt(builder, 32, true), metadata);
+    String schema =
+        encodeArrowSchema(builder, Type.Int, Int.createInt(builder, 32, true), metadata);
     String pandas = "{\"columns\": [{\"name\": \"a\", \"numpy_type\": \"period[M]\"}]}";
     for (ParquetFileBuilder file :
         List.of(
@@ -98,7 +99,8 @@ class ParquetAnnotationTest {
 
   /** Returns the value of {@code ARROW:schema} for one column "a". */
   static String encodeArrowSchema(FlatBufferBuilder builder, byte typeId, int type, int metadata) {
-    int field = Field.createField(builder, builder.createString("a"), true, typeId, type, 0, 0, metadata);
+    int field =
+        Field.createField(builder, builder.createString("a"), true, typeId, type, 0, 0, metadata);
     int fields = Schema.createFieldsVector(builder, new int[] {field});
     int schema = Schema.createSchema(builder, Endianness.Little, fields, 0, 0);
     builder.finishSizePrefixed(
@@ -112,6 +114,7 @@ class ParquetAnnotationTest {
 
   private static List<String> decodeFile(ParquetFileBuilder file, DataType... types)
       throws IOException {
-    return decodeRows(file.buildFile(), createColumns(types), "format=parquet", "timezone=Asia/Kolkata");
+    return decodeRows(
+        file.buildFile(), createColumns(types), "format=parquet", "timezone=Asia/Kolkata");
   }
 }

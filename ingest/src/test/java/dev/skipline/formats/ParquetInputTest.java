@@ -18,17 +18,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.apache.arrow.flatbuf.Duration;
-import org.apache.arrow.flatbuf.Endianness;
-import org.apache.arrow.flatbuf.Field;
-import org.apache.arrow.flatbuf.Message;
-import org.apache.arrow.flatbuf.MessageHeader;
-import org.apache.arrow.flatbuf.MetadataVersion;
-import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.TimeUnit;
 import org.apache.arrow.flatbuf.Type;
 import org.junit.jupiter.api.Test;
@@ -240,7 +233,8 @@ class ParquetInputTest {
     int duration = Duration.createDuration(builder, TimeUnit.MICROSECOND);
     String schema = ParquetAnnotationTest.encodeArrowSchema(builder, Type.Duration, duration, 0);
     byte[] file =
-        writeParquet("SELECT 95000000::BIGINT AS a", "KV_METADATA {'ARROW:schema': '" + schema + "'}");
+        writeParquet(
+            "SELECT 95000000::BIGINT AS a", "KV_METADATA {'ARROW:schema': '" + schema + "'}");
     List<Column> columns = createColumns(DataType.BIGINT);
     assertThatThrownBy(() -> decodeRows(file, columns, "format=parquet"))
         .hasMessageContainingAll("a duration in us", "--duration-unit");

@@ -22,13 +22,14 @@ class VersionedBucketTest {
   void expirationDeletesTheVersionsOfUnnamedFilesOnly() throws Exception {
     try (TestS3Server s3 = new TestS3Server();
         S3Client client = s3.createClient();
-        ObjectStore archive = new DirectoryStore(Path.of("src/test/resources/compatibility/backup-1"));
+        ObjectStore archive =
+            new DirectoryStore(Path.of("src/test/resources/compatibility/backup-1"));
         ObjectStore store = s3.createSource(LOCATION).openStore()) {
       client.putBucketVersioning(request ->
           request
               .bucket("bucket")
-              .versioningConfiguration(versioning ->
-                  versioning.status(BucketVersioningStatus.ENABLED)));
+              .versioningConfiguration(
+                  versioning -> versioning.status(BucketVersioningStatus.ENABLED)));
       for (ObjectStore.Entry entry : archive.listObjects("")) {
         store.writeObject(entry.key(), archive.readObject(entry.key()));
       }

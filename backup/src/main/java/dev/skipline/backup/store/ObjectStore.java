@@ -1,11 +1,11 @@
 package dev.skipline.backup.store;
 
-import java.nio.file.NoSuchFileException;
-import java.util.Arrays;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -38,7 +38,9 @@ public interface ObjectStore extends AutoCloseable {
     return false;
   }
 
-  /** Returns the versions that the store keeps of the deleted objects below {@code directoryKey}. */
+  /**
+   * Returns the versions that the store keeps of the deleted objects below {@code directoryKey}.
+   */
   default List<Version> listDeletedVersions(String directoryKey) throws IOException {
     return List.of();
   }

@@ -1,18 +1,9 @@
 package dev.skipline.backup.store;
 
-import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
-import software.amazon.awssdk.services.s3.model.ObjectVersion;
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
-import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
-import software.amazon.awssdk.core.exception.SdkClientException;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import com.google.common.base.Strings;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import dev.skipline.backup.store.StoreLocation.S3Access;
 import dev.skipline.core.error.SqlException;
@@ -22,22 +13,31 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Objects below a prefix of an S3-compatible bucket. No message of it has a credential. */
@@ -122,7 +122,8 @@ final class S3Store implements ObjectStore {
   @Override
   public void deleteObject(String key) throws IOException {
     DeleteObjectResponse response =
-        callServer(key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+        callServer(
+            key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
     if (Boolean.TRUE.equals(response.deleteMarker())) {
       isVersioned = true;
     }
@@ -149,7 +150,8 @@ final class S3Store implements ObjectStore {
     Set<String> deletedKeys = new HashSet<>();
     for (ListObjectVersionsResponse page : pages) {
       for (ObjectVersion version : page.versions()) {
-        versions.add(new Version(version.key().substring(prefix.length()), version.versionId(), false));
+        versions.add(
+            new Version(version.key().substring(prefix.length()), version.versionId(), false));
       }
       for (DeleteMarkerEntry marker : page.deleteMarkers()) {
         String key = marker.key().substring(prefix.length());
@@ -168,8 +170,8 @@ final class S3Store implements ObjectStore {
     callServer(
         version.key(),
         () ->
-            client.deleteObject(
-                request -> request.bucket(bucket).key(prefix + version.key()).versionId(version.id())));
+            client.deleteObject(request ->
+                request.bucket(bucket).key(prefix + version.key()).versionId(version.id())));
   }
 
   /** The SDK takes any response without a next position, even an empty one, for the last page. */

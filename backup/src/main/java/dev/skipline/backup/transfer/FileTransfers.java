@@ -1,10 +1,8 @@
 package dev.skipline.backup.transfer;
 
-import com.google.common.hash.HashingInputStream;
-import com.google.common.hash.Hashing;
 import com.google.common.hash.HashCode;
-import java.util.HashSet;
-import java.util.Set;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.catalog.files.LocalFile;
@@ -18,8 +16,10 @@ import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 

@@ -2,7 +2,6 @@ package dev.skipline.integration.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.integration.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -109,8 +108,10 @@ class GroupKeyDifferentialTest extends DifferentialTestBase {
     try (DifferentialSession session = openSession()) {
       session.createTable("merged_keys", "d date", "");
       session.loadCsv("merged_keys", "2020-01-05\n");
-      assertThat(session.compareUnlessRefused(
-          "SELECT d + 1, 1 + d FROM merged_keys GROUP BY GROUPING SETS ((d + 1), (1 + d))")).isTrue();
+      assertThat(
+              session.compareUnlessRefused(
+                  "SELECT d + 1, 1 + d FROM merged_keys GROUP BY GROUPING SETS ((d + 1), (1 + d))"))
+          .isTrue();
     }
   }
 

@@ -3,7 +3,6 @@ package dev.skipline.planner.binder;
 import static dev.skipline.planner.binder.ExpressionOrigins.removeMarkers;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -246,12 +245,14 @@ final class GroupKeys {
     }
     // PostgreSQL 15 reads the first key and repeats a subquery; later releases go by the spelling.
     Key key = keys.getFirst();
-    if (normalizeValue(value) instanceof ColumnReference && !key.equals(selectByOrigin(keys, origin))) {
+    if (normalizeValue(value) instanceof ColumnReference
+        && !key.equals(selectByOrigin(keys, origin))) {
       throw SqlErrors.createUnsupportedError(
           "an expression over a column that is a key of grouping sets in two spellings");
     }
     if (context.origins.hasSubquery(key.origin)) {
-      throw SqlErrors.createUnsupportedError("an expression over a key of grouping sets that has a subquery");
+      throw SqlErrors.createUnsupportedError(
+          "an expression over a key of grouping sets that has a subquery");
     }
     return context.createCast(key.column, resultType);
   }

@@ -25,7 +25,8 @@ final class WrittenForms {
   private static final Set<String> UNIT_FUNCTIONS = Set.of("extract", "date_part", "date_trunc");
 
   /** PostgreSQL passes their arguments without a cast. */
-  private static final Set<String> UNCONVERTED_FUNCTIONS = Set.of("concat", "concat_ws", "format", "extract");
+  private static final Set<String> UNCONVERTED_FUNCTIONS =
+      Set.of("concat", "concat_ws", "format", "extract");
 
   /** Their constant operands may be dropped, which {@link ExpressionOrigins} records exactly. */
   private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
@@ -57,7 +58,8 @@ final class WrittenForms {
     switch (node) {
       case Node.Operation(String name, _) -> addCall(node, name, operands, origin);
       case Node.FunctionCall call -> addCall(node, call.name(), operands, origin);
-      case Node.Cast(Node operand, _) when findConvertedType(operand) != null && findConvertedType(node) != null ->
+      case Node.Cast(Node operand, _)
+          when findConvertedType(operand) != null && findConvertedType(node) != null ->
           origin.retained().add(List.of("cast", getType(operand)));
       // An IN list of one item is a comparison in PostgreSQL too.
       case Node.Shorthand(_, Node.Operation(String name, _)) when !name.equals("in") ->
@@ -74,7 +76,8 @@ final class WrittenForms {
       addForm(origin, name);
     }
     boolean hasNumeric = operands.stream().anyMatch(operand -> isNumeric(getType(operand)));
-    boolean hasFloat = operands.stream().anyMatch(operand -> getType(operand).kind().isFloatingPoint());
+    boolean hasFloat =
+        operands.stream().anyMatch(operand -> getType(operand).kind().isFloatingPoint());
     for (int index = 0; !CONDITIONALS.contains(name) && index < operands.size(); index++) {
       Node operand = operands.get(index);
       DataType type = getType(operand);
@@ -90,7 +93,9 @@ final class WrittenForms {
       } else if (convertedType != null) {
         // PostgreSQL has an operator for each pair of integer types, and of dates and timestamps.
         if (UNCONVERTED_FUNCTIONS.contains(name)
-            || (isOperator && (type.kind().isDateTime() || (type.kind().isInteger() && !hasNumeric && !hasFloat)))) {
+            || (isOperator
+                && (type.kind().isDateTime()
+                    || (type.kind().isInteger() && !hasNumeric && !hasFloat)))) {
           origin.retained().add(List.of(name, index, type));
         } else {
           addForm(origin, name, index, type);
@@ -99,8 +104,12 @@ final class WrittenForms {
       if (isOperator && readsColumn(operand) && !SpellingRewriter.isComparison(name)) {
         addForm(origin, name, index, type.kind());
       }
-      boolean hasCast = convertedType != null && convertedType.kind().isInteger() && isNumeric(type);
-      if (isOperator && hasNumeric && readsColumn(operand) && (hasCast || type.kind().isInteger())) {
+      boolean hasCast =
+          convertedType != null && convertedType.kind().isInteger() && isNumeric(type);
+      if (isOperator
+          && hasNumeric
+          && readsColumn(operand)
+          && (hasCast || type.kind().isInteger())) {
         var operator = new MixedOperator(syntax.withoutCasts().getId(node));
         (hasCast ? operatorsWithCast : operatorsWithoutCast).add(operator);
         origin.folded().add(operator);
@@ -110,7 +119,8 @@ final class WrittenForms {
 
   /** Returns whether two keys of one value are certain to be compared as PostgreSQL does. */
   static boolean haveEqualForms(Origin first, Origin second) {
-    return Sets.symmetricDifference(first.folded(), second.folded()).stream().noneMatch(Form.class::isInstance);
+    return Sets.symmetricDifference(first.folded(), second.folded()).stream()
+        .noneMatch(Form.class::isInstance);
   }
 
   /**
@@ -133,7 +143,9 @@ final class WrittenForms {
     }
     DataType source = getType(operand);
     DataType target = getType(node);
-    return source.kind() == target.kind() || (isNumeric(source) && isNumeric(target)) ? null : source;
+    return source.kind() == target.kind() || (isNumeric(source) && isNumeric(target))
+        ? null
+        : source;
   }
 
   private static @Nullable String findLiteralText(Node node) {
