@@ -20,7 +20,7 @@ class S3StoreTest {
       })
   void refusesAListingThatDoesNotStateItsEnd(String body) throws IOException {
     HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
