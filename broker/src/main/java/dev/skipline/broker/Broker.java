@@ -68,6 +68,7 @@ public final class Broker implements Database, AutoCloseable {
     // Statements may take half of the heap, and the garbage collector needs room beyond the caches.
     storage = new RemotePartStorage(router, new GroupExchange(router), heapBytes / 6);
     resultCache = new ResultCache(heapBytes * 3 / 16);
+    catalog.addStateListener(state -> resultCache.setFeatureLevel(state.featureLevel()));
     workload = new WorkloadReporter(catalog);
     erasures = new ErasureFollower(catalog, config);
     loads =

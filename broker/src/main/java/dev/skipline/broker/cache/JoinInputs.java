@@ -48,7 +48,7 @@ public record JoinInputs(ResultCache cache) {
       return reader.get();
     }
     ResultCache.Entry entry =
-        cache.awaitEntry(createKey(ResultCache.createJoinInputPlan(query), query), context);
+        cache.awaitEntry(createKey(cache.createJoinInputPlan(query), query), context);
     try {
       List<Batch> cached = entry.isOwned() ? null : entry.awaitResult(context);
       if (cached != null) {
@@ -78,7 +78,7 @@ public record JoinInputs(ResultCache cache) {
     HashCode digest =
         Hashing.sha256()
             .newHasher()
-            .putBytes(ResultCache.createJoinInputPlan(query).digest().asBytes())
+            .putBytes(cache.createJoinInputPlan(query).digest().asBytes())
             .putInt(keyIndex)
             .hash();
     ResultCache.Entry entry =

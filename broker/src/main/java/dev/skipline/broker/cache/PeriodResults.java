@@ -102,7 +102,7 @@ public final class PeriodResults {
   /** Returns the disjoint periods that lie within the window and have base parts. */
   private List<Period> listPeriods(TimeBucket bucket, LongDomain storedTimes) {
     ResultCache.Plan plan =
-        ResultCache.createFinalPlan(new Filter.Residual(window.remainder()), query);
+        cache.createFinalPlan(new Filter.Residual(window.remainder()), query);
     List<Period> periods = new ArrayList<>();
     LongDomain listedTimes = LongDomain.EMPTY;
     LongDomain remaining = storedTimes;
@@ -165,7 +165,7 @@ public final class PeriodResults {
         SharedPartials.isWorthSharing(units)
             ? SharedPartials.fetchKeys(
                 scanner,
-                ResultCache.createFinalPlan(Filter.ALL, query).digest().asInt(),
+                cache.createFinalPlan(Filter.ALL, query).digest().asInt(),
                 units,
                 units.stream().map(CacheUnit::key).collect(Collectors.toSet()))
             : null;

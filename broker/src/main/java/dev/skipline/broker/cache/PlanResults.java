@@ -166,7 +166,7 @@ public final class PlanResults {
   private ResultCache.Plan digestPlan(Plan plan) {
     var definition =
         new Definition(
-            SemanticsVersion.CACHE_VERSION, nameArrays(plan, SharedArrays.createNamer()), tableIds);
+            cache.getKeyVersion(), nameArrays(plan, SharedArrays.createNamer()), tableIds);
     return new ResultCache.Plan(
         TaskMemory.callScoped(
             () -> Hashing.sha256().hashBytes(RecordCodec.encode(Definition.class, definition))));

@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int FEATURE_LEVEL_SHIFT = 56;
   private static final long MIN_LARGE_PARTIAL_BYTES = 48 << 10;
 
   /** Smaller partials are large too if one from each segment would add up to this. */
@@ -108,6 +109,7 @@ public final class ResultCache {
   private final AsyncCache<Key, Outcome> entries;
   private final long capacityBytes;
   private final long maxEntryBytes;
+  private volatile int featureLevel;
 
   private final Cache<Grouping, Long> largestPartialBytes =
       Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
@@ -133,6 +135,18 @@ public final class ResultCache {
 
   private static int weighEntry(Key key, Outcome outcome) {
     return Ints.saturatedCast(ENTRY_OVERHEAD_BYTES + 8L * key.partIds.size() + outcome.byteCount);
+  }
+
+  public void setFeatureLevel(int level) {
+    featureLevel = level;
+  }
+
+  /**
+   * Returns the version in all keys. It includes the feature level, since a node of an earlier
+   * release can compute results that this one has corrected.
+   */
+  long getKeyVersion() {
+    return (long) featureLevel << FEATURE_LEVEL_SHIFT | SemanticsVersion.CACHE_VERSION;
   }
 
   long getCapacityBytes() {
@@ -173,22 +187,22 @@ public final class ResultCache {
     return digestPlan(filter, output, true, GroupSelection.ALL);
   }
 
-  public static Plan createFinalPlan(Filter filter, TableQuery query) {
+  public Plan createFinalPlan(Filter filter, TableQuery query) {
     return digestPlan(filter, query.output(), false, query.groupSelection());
   }
 
   /** Returns a plan that differs from that of the scan, which runs while this entry is owned. */
-  static Plan createJoinInputPlan(TableQuery query) {
+  Plan createJoinInputPlan(TableQuery query) {
     Plan scan = createFinalPlan(new Filter.Residual(query.predicate()), query);
     return new Plan(Hashing.sha256().hashBytes(scan.digest().asBytes()));
   }
 
-  private static Plan digestPlan(
+  private Plan digestPlan(
       Filter filter, ScanOutput output, boolean isPartial, GroupSelection selection) {
     SharedArrays arrays = SharedArrays.createNamer();
     var definition =
         new PlanDefinition(
-            SemanticsVersion.CACHE_VERSION,
+            getKeyVersion(),
             arrays.rewriteFilter(filter),
             output.mapExpressions(arrays::rewriteExpression),
             isPartial,

@@ -142,7 +142,7 @@ public final class TableReader {
     ResultCache.Key key =
         planner.timePlanning(() ->
             new ResultCache.Key(
-                ResultCache.createFinalPlan(planner.getFilter(), query),
+                cache.createFinalPlan(planner.getFilter(), query),
                 PartRead.listIds(baseReads)));
     return cache.readThrough(key, () -> computeResult(baseReads), context);
   }

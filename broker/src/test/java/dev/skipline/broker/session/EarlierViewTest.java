@@ -1,5 +1,7 @@
 package dev.skipline.broker.session;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.skipline.core.error.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.expression.Expression;
@@ -27,6 +29,57 @@ class EarlierViewTest extends SessionFixture {
 
     assertThat(runSql("SELECT count(*) FROM pg_attribute WHERE attname = 'region'"))
         .containsExactly("1");
+  }
+
+  @Test
+  void viewWhoseNamesAreNowInvalidFailsAlone() {
+    database.declareRollup(
+        "towers",
+        Projection.Rollup.create(
+            "names",
+            List.of(new ColumnReference(2, DataType.TEXT)),
+            List.of(),
+            "SELECT region AS name FROM towers GROUP BY name COLLATE \"C\"",
+            "UTC"));
+
+    assertThat(runSql("SELECT count(*) FROM pg_attribute WHERE attname = 'region'"))
+        .containsExactly("1");
+    assertThat(runSql("SELECT count(*) FROM pg_class WHERE relname = 'names'")).containsExactly("1");
+    assertThatThrownBy(() -> runSql("TABLE names"))
+        .hasMessageContaining("materialized view \"names\"");
+  }
+
+  @Test
+  void keepsTheStoredMeaningOfKeysAndAggregates() {
+    ExpressionFactory factory = new ExpressionFactory(TimeZones.parseName("UTC"), 0);
+    Expression prefix =
+        factory.createCall(
+            "substring",
+            new ColumnReference(2, DataType.TEXT),
+            new Constant(1L, DataType.INTEGER),
+            new Constant(3L, DataType.INTEGER));
+    database.declareRollup(
+        "towers",
+        Projection.Rollup.create(
+            "prefixes",
+            List.of(prefix),
+            List.of(factory.createAggregate("count", List.of(prefix), false, Expression.TRUE)),
+            "SELECT substring(region FROM '1' FOR '3'), count(substring(region FROM '1' FOR '3')) FROM towers GROUP BY 1",
+            "UTC"));
+
+    assertThat(runSql("SELECT * FROM prefixes ORDER BY 1")).containsExactly("nor|2", "sou|1");
+  }
+
+  @Test
+  void refusesASubqueryThatFoldingRemoves() {
+    for (String aggregate :
+        List.of(
+            "count(*) FILTER (WHERE true OR EXISTS (SELECT FROM towers))",
+            "sum(CASE WHEN false THEN (SELECT max(id) FROM calls) ELSE id END)")) {
+      assertFails(
+          "CREATE MATERIALIZED VIEW totals AS SELECT tower, %s FROM calls GROUP BY 1".formatted(aggregate),
+          SqlState.FEATURE_NOT_SUPPORTED);
+    }
   }
 
   @Test

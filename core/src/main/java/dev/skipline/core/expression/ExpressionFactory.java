@@ -332,7 +332,8 @@ public final class ExpressionFactory {
     return DateTimeField.parseName(name);
   }
 
-  private Expression createExtract(Expression fieldName, Expression source) {
+  private Expression createExtract(Expression fieldName, Expression operand) {
+    Expression source = operand.type().kind() == UNKNOWN ? createCast(operand, DataType.TIMESTAMPTZ) : operand;
     DateTimeField field = parseField(fieldName);
     Constant canonicalName = new Constant(field.getSqlName(), DataType.TEXT);
     if (source.type().kind() == TypeKind.TIME) {
@@ -363,7 +364,11 @@ public final class ExpressionFactory {
   /** A fractional field is computed in floating point, so it is not the rounded exact value. */
   private Expression createDatePart(Expression fieldName, Expression operand) {
     Expression source =
-        operand.type().kind() == DATE ? createCast(operand, DataType.TIMESTAMP) : operand;
+        switch (operand.type().kind()) {
+          case DATE -> createCast(operand, DataType.TIMESTAMP);
+          case UNKNOWN -> createCast(operand, DataType.TIMESTAMPTZ);
+          default -> operand;
+        };
     if (fieldName instanceof Expression.Parameter parameter && parameter.number() > 0) {
       // A statement without parameter values is only described.
       return new Expression.Call(

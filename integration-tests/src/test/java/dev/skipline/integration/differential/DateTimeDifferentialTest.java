@@ -1,5 +1,8 @@
 package dev.skipline.integration.differential;
 
+import dev.skipline.integration.TestCluster;
+import dev.skipline.integration.client.SharedCluster;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.type.DataType;
@@ -102,6 +105,19 @@ class DateTimeDifferentialTest extends DifferentialTestBase {
               "date_part('epoch', timestamp '2297-03-22 11:00:51.545877 BC')")) {
         session.compareRows("SELECT " + expression);
       }
+    }
+  }
+
+  /** PostgreSQL refuses these calls as ambiguous. */
+  @Test
+  void fieldsOfAnUntypedValueAreLocal() throws Exception {
+    try (Connection connection = SharedCluster.getCluster().connect()) {
+      connection.createStatement().execute("SET TimeZone = 'Asia/Kathmandu'");
+      assertThat(
+              TestCluster.queryRows(
+                  connection,
+                  "SELECT extract(year FROM '2027-01-01'), date_part('minute', '2027-01-01 00:10'), extract(timezone_hour FROM '2027-01-01')"))
+          .containsExactly("2027|10|5");
     }
   }
 

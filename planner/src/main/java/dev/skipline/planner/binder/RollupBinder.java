@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -67,7 +68,9 @@ public final class RollupBinder {
           SqlState.FEATURE_NOT_SUPPORTED,
           "a materialized view must be SELECT keys, aggregates FROM table GROUP BY keys, with no other clause");
     }
-    if (!PlanExpressions.concatenate(
+    // Folding can remove a subquery from the plan, but the text is bound again by each reader.
+    if (SqlParser.parseViewText(view.queryText()).references().size() > 1
+        || !PlanExpressions.concatenate(
             project.expressions(), PlanExpressions.listInputs(aggregate.groups()))
         .stream()
         .allMatch(RollupBinder::dependsOnRowAlone)) {
@@ -105,7 +108,7 @@ public final class RollupBinder {
             context.factory.getZone().getId());
     Table table = context.plans.getTable(scan.table());
     try {
-      bindView(table, rollup, context);
+      bindText(table, rollup, context);
     } catch (SqlException failure) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -137,10 +140,28 @@ public final class RollupBinder {
    * use the time zone of the session that created it.
    */
   static BoundQuery bindView(Table table, Projection.Rollup rollup, BindContext context) {
-    String zoneName = findZoneName(table, rollup, context);
-    return zoneName == null
-        ? bindViewWithoutZone(table, rollup, context)
-        : bindText(table, rollup, context.withZone(TimeZones.parseName(zoneName)));
+    try {
+      // Without a recorded or matching zone, it shows only in the stored literals.
+      String zoneName = findZoneName(table, rollup, context);
+      ZoneOffsets zone =
+          zoneName == null ? listCandidateZones(rollup).getLast() : TimeZones.parseName(zoneName);
+      return restoreGroups(bindText(table, rollup, context.withZone(zone)), rollup, context);
+    } catch (SqlException failure) {
+      throw describeFailure(rollup, failure);
+    }
+  }
+
+  /** Turns an error in the text of a view into one that names it, and that its listers ignore. */
+  private static SqlException describeFailure(Projection.Rollup rollup, SqlException failure) {
+    String code = failure.getState().getCode();
+    if (!failure.getState().isValueError() && !code.startsWith("42") && !code.startsWith("3F")) {
+      return failure;
+    }
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "the query of materialized view \"%s\" is no longer valid, so create the view again: %s"
+            .formatted(rollup.name(), failure.getMessage()),
+        failure);
   }
 
   /**
@@ -149,7 +170,14 @@ public final class RollupBinder {
    */
   public static @Nullable String findTimeZone(
       Table table, Projection.Rollup rollup, BindingEnvironment environment) {
-    BindContext context = new BindContext(environment, Parameters.ofTypes(List.of(), 0));
+    try {
+      return inferTimeZone(table, rollup, new BindContext(environment, Parameters.ofTypes(List.of(), 0)));
+    } catch (SqlException failure) {
+      throw describeFailure(rollup, failure);
+    }
+  }
+
+  private static @Nullable String inferTimeZone(Table table, Projection.Rollup rollup, BindContext context) {
     String zoneName = findZoneName(table, rollup, context);
     if (zoneName != null) {
       return zoneName;
@@ -195,17 +223,18 @@ public final class RollupBinder {
     return zones;
   }
 
-  /** The zone shows only in folded literals, so the stored ones replace those of the text. */
-  private static BoundQuery bindViewWithoutZone(
-      Table table, Projection.Rollup rollup, BindContext context) {
-    var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
-    BoundQuery query =
-        bindText(table, rollup, context.withZone(listCandidateZones(rollup).getLast()));
+  /**
+   * Gives {@code query} the stored keys and aggregates, if its text now means others because
+   * another release bound it.
+   */
+  private static BoundQuery restoreGroups(BoundQuery query, Projection.Rollup rollup, BindContext context) {
     Plan.Aggregate aggregate = getAggregate(query);
+    ScanOutput.Groups stored =
+        shiftColumnIds(new ScanOutput.Groups(rollup.keys(), rollup.aggregates()), getIdOffset(aggregate));
+    ScanOutput.Groups converted = FixedPointGrouping.convertRollup(aggregate.groups(), context.plans);
     List<Expression> boundInputs = PlanExpressions.listInputs(aggregate.groups());
-    List<Expression> storedInputs =
-        PlanExpressions.listInputs(shiftColumnIds(stored, getIdOffset(aggregate)));
-    if (boundInputs.size() != storedInputs.size()) {
+    List<Expression> storedInputs = PlanExpressions.listInputs(stored);
+    if (converted.equals(stored) || boundInputs.size() != storedInputs.size()) {
       return query;
     }
     var project = (Plan.Project) query.plan();
@@ -215,7 +244,7 @@ public final class RollupBinder {
                 aggregate.input(),
                 PlanExpressions.mapInputs(
                     aggregate.groups(),
-                    input -> restoreLiterals(input, storedInputs.get(boundInputs.indexOf(input)))),
+                    input -> restoreInput(input, storedInputs.get(boundInputs.indexOf(input)))),
                 aggregate.outputs()),
             project.expressions(),
             project.outputs());
@@ -282,23 +311,27 @@ public final class RollupBinder {
   }
 
   /**
-   * Returns {@code bound} with the literals of {@code stored}. If the earlier release gave it other
-   * types, as to a CASE of several scales, only the timestamps carry over.
+   * Returns {@code stored} as far as it has the types of {@code bound}. Where the earlier release
+   * had another form, as for a CASE of several scales, only the timestamps carry over.
    */
-  private static Expression restoreLiterals(Expression bound, Expression stored) {
-    if (eraseLiterals(bound).equals(eraseLiterals(stored))) {
+  private static Expression restoreInput(Expression bound, Expression stored) {
+    if (bound.type().equals(stored.type())) {
       return stored;
+    }
+    if (bound instanceof Call(String function, List<Expression> arguments, DataType type)
+        && stored instanceof Call storedCall
+        && function.equals(storedCall.function())
+        && arguments.size() == storedCall.arguments().size()) {
+      return new Call(
+          function,
+          Streams.zip(arguments.stream(), storedCall.arguments().stream(), RollupBinder::restoreInput).toList(),
+          type);
     }
     List<Expression> boundTimes = listTimeLiterals(bound);
     Iterator<Expression> storedTimes = listTimeLiterals(stored).iterator();
     return Expressions.rewrite(
         bound,
         node -> boundTimes.contains(node) && storedTimes.hasNext() ? storedTimes.next() : null);
-  }
-
-  private static Expression eraseLiterals(Expression expression) {
-    return Expressions.rewrite(
-        expression, node -> node instanceof Constant ? new Constant(null, node.type()) : null);
   }
 
   private static List<Expression> listTimeLiterals(Expression expression) {

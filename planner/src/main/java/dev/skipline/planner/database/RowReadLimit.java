@@ -10,6 +10,7 @@ public final class RowReadLimit {
   private final Cancellation cancellation;
   private final AtomicLong acceptedRowCount = new AtomicLong();
   private volatile long maxRowCount = Long.MAX_VALUE;
+  private volatile boolean isDisabled;
 
   RowReadLimit(Cancellation cancellation) {
     this.cancellation = cancellation;
@@ -19,9 +20,14 @@ public final class RowReadLimit {
     maxRowCount = rowCount;
   }
 
+  /** Lifts the limit for a statement in which reaching it would reveal a row that a view hides. */
+  public void disableLimit() {
+    isDisabled = true;
+  }
+
   /** Counts the rows that an accepted reply has read, and throws if they exceed the limit. */
   public void addAcceptedRows(long rowCount) {
-    if (acceptedRowCount.addAndGet(rowCount) > maxRowCount) {
+    if (acceptedRowCount.addAndGet(rowCount) > maxRowCount && !isDisabled) {
       cancelStatement();
       cancellation.throwIfCanceled();
     }
@@ -29,7 +35,7 @@ public final class RowReadLimit {
 
   /** Takes the total with running requests, in which a hedge counts its rows a second time. */
   void checkReportedRows(long rowCount) {
-    if (rowCount / 2 > maxRowCount) {
+    if (rowCount / 2 > maxRowCount && !isDisabled) {
       cancelStatement();
     }
   }

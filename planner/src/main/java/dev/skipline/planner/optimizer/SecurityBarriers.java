@@ -94,6 +94,37 @@ public final class SecurityBarriers {
     return new Plan.Limit(view, 0, ScanOutput.NO_LIMIT);
   }
 
+  /**
+   * Returns whether {@code plan} tests the rows of a barrier. Hidden rows that pass the test can
+   * then decide how many rows its scans read.
+   */
+  public static boolean testsHiddenRows(Plan plan) {
+    boolean isTest =
+        plan instanceof Plan.Selection
+            || plan instanceof Plan.Join
+            || (plan instanceof Plan.Aggregate aggregate && hasCondition(aggregate));
+    return isTest
+        ? containsBarrier(plan)
+        : plan.getInputs().stream().anyMatch(SecurityBarriers::testsHiddenRows);
+  }
+
+  /** A condition can also be in an argument, which the input may compute. */
+  private static boolean hasCondition(Plan.Aggregate aggregate) {
+    return aggregate.groups().aggregates().stream()
+        .anyMatch(call -> !call.filter().equals(Expression.TRUE) || call.arguments().stream().anyMatch(Call.class::isInstance))
+        || computesAboveBarrier(aggregate.input());
+  }
+
+  private static boolean computesAboveBarrier(Plan plan) {
+    return !isBarrier(plan)
+        && (PlanExpressions.listExpressions(plan).stream().anyMatch(Call.class::isInstance)
+            || plan.getInputs().stream().anyMatch(SecurityBarriers::computesAboveBarrier));
+  }
+
+  private static boolean containsBarrier(Plan plan) {
+    return isBarrier(plan) || plan.getInputs().stream().anyMatch(SecurityBarriers::containsBarrier);
+  }
+
   private static boolean hidesRows(Plan plan) {
     return plan instanceof Plan.Selection
         || plan instanceof Plan.Join
