@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
@@ -94,9 +95,20 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
 
   @Override
   public void changeSchema(SchemaChange change, QueryContext context) {
+    changeSchema(new CatalogCommand.ChangeSchema(change), context);
+  }
+
+  @Override
+  public Consumer<QueryContext> prepareChange(SchemaChange change, Snapshot snapshot) {
+    CatalogCommand.ChangeSchema command =
+        SessionCatalog.bindChange(change, ((BrokerSnapshot) snapshot).lease().getState());
+    return context -> changeSchema(command, context);
+  }
+
+  private void changeSchema(CatalogCommand.ChangeSchema command, QueryContext context) {
     context.checkCancellation();
-    catalog.changeSchema(change, context.listAuthorizations());
-    if (change instanceof SchemaChange.CreateProjection creation) {
+    catalog.changeSchema(command, context.listAuthorizations());
+    if (command.change() instanceof SchemaChange.CreateProjection creation) {
       loads.awaitProjection(creation.tableId(), creation.projection().name(), context);
     }
   }

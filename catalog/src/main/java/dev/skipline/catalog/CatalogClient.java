@@ -172,8 +172,12 @@ public final class CatalogClient implements Catalog, AutoCloseable {
 
   @Override
   public void changeSchema(SchemaChange change, List<Authorization> authorizations) {
-    DefinitionLimits.checkChange(state, change);
-    submitAuthorized(new CatalogCommand.ChangeSchema(change), authorizations);
+    changeSchema(new CatalogCommand.ChangeSchema(change), authorizations);
+  }
+
+  void changeSchema(CatalogCommand.ChangeSchema command, List<Authorization> authorizations) {
+    DefinitionLimits.checkChange(state, command.change());
+    submitAuthorized(command, authorizations);
   }
 
   private long submitAuthorized(CatalogCommand command, List<Authorization> authorizations) {

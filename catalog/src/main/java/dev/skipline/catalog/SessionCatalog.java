@@ -1,5 +1,7 @@
 package dev.skipline.catalog;
 
+import dev.skipline.catalog.state.ResolvedNames;
+import dev.skipline.catalog.state.NameCollector;
 import static dev.skipline.catalog.state.TransactionRules.countRows;
 import static java.util.Objects.requireNonNullElse;
 
@@ -217,14 +219,24 @@ public final class SessionCatalog implements Catalog {
     return state;
   }
 
+  /** Returns the command that applies {@code change} to the objects that {@code snapshot} has. */
+  public static CatalogCommand.ChangeSchema bindChange(SchemaChange change, CatalogState snapshot) {
+    DefinitionLimits.checkChange(snapshot, change);
+    return new CatalogCommand.ChangeSchema(change, NameCollector.collectNames(change, snapshot));
+  }
+
   @Override
   public void changeSchema(SchemaChange change, List<Authorization> authorizations) {
-    if (!isStaging() && !hasTemporaryTables() && !createsTemporaryTable(change)) {
-      client.changeSchema(change, authorizations);
+    changeSchema(new CatalogCommand.ChangeSchema(change), authorizations);
+  }
+
+  public void changeSchema(CatalogCommand.ChangeSchema command, List<Authorization> authorizations) {
+    if (!isStaging() && !hasTemporaryTables() && !createsTemporaryTable(command.change())) {
+      submitDefinition(command, authorizations);
       return;
     }
     try {
-      applyDefinition(change, authorizations);
+      applyDefinition(command, authorizations);
     } catch (SqlException rejection) {
       // The statement's snapshot had the table, so another transaction has dropped it.
       throw isStaging() && rejection.getState() == SqlState.UNDEFINED_TABLE
@@ -233,10 +245,32 @@ public final class SessionCatalog implements Catalog {
     }
   }
 
-  private void applyDefinition(SchemaChange change, List<Authorization> authorizations) {
+  /** Until an upgrade is finalized only the broker can check names, on the latest state. */
+  private void submitDefinition(
+      CatalogCommand.ChangeSchema command, List<Authorization> authorizations) {
+    if (command.names() == null || supportsResolvedNames()) {
+      client.changeSchema(command, authorizations);
+      return;
+    }
+    try (CatalogLease lease = client.readState()) {
+      var _ =
+          TransactionRules.applyStep(
+              lease.getState(),
+              CatalogClient.authorizeCommand(command, authorizations),
+              System.currentTimeMillis());
+    }
+    client.changeSchema(command.change(), authorizations);
+  }
+
+  private boolean supportsResolvedNames() {
+    return client.getCachedState().featureLevel() >= ResolvedNames.FEATURE_LEVEL;
+  }
+
+  private void applyDefinition(
+      CatalogCommand.ChangeSchema command, List<Authorization> authorizations) {
+    SchemaChange change = command.change();
     CatalogState before = getCachedState();
     DefinitionLimits.checkChange(before, change);
-    CatalogCommand command = new CatalogCommand.ChangeSchema(change);
     long timeMillis = System.currentTimeMillis();
     TransactionRules.StepResult trial =
         TransactionRules.applyStep(
@@ -246,12 +280,12 @@ public final class SessionCatalog implements Catalog {
             || TransactionStep.listChangedTables(before, trial.state()).stream()
                 .anyMatch(TableSchema::isTemporary);
     if (!isStaging() && !isTemporary) {
-      client.changeSchema(change, authorizations);
+      submitDefinition(command, authorizations);
     } else if (isTemporary && change instanceof SchemaChange.ChangeAll(var changes)) {
       // Some of them may concern permanent tables.
       stageChanges(
           requireNonNullElse(stagingVersion, before.loadVersion()),
-          () -> changes.forEach(each -> changeSchema(each, authorizations)));
+          () -> changes.forEach(each -> changeSchema(new CatalogCommand.ChangeSchema(each, command.names()), authorizations)));
     } else {
       checkRemovalsCommitted(change);
       long loadVersion = requireNonNullElse(stagingVersion, before.loadVersion());
@@ -333,7 +367,9 @@ public final class SessionCatalog implements Catalog {
   }
 
   @Override
-  public long commitWrite(Commit commit, List<Authorization> authorizations) {
+  public long commitWrite(Commit commit, List<Authorization> statementAuthorizations) {
+    List<Authorization> authorizations =
+        CommitRequirements.addRequirements(statementAuthorizations, commit, getCachedState());
     if (!stagesChanges(commit.tableId())) {
       return client.commitWrite(commit, authorizations);
     }
@@ -402,7 +438,7 @@ public final class SessionCatalog implements Catalog {
       List<CatalogCommand> pieces =
           step.command() instanceof Commit commit
               ? CommitSplitter.splitCommit(confirmReplicas.apply(commit), writeIds.size())
-              : List.of(step.command());
+              : List.of(supportsResolvedNames() ? step.command() : removeNames(step.command()));
       pieces.subList(0, pieces.size() - 1).forEach(client::prepareWrite);
       commands.addAll(step.listCommands(pieces.getLast()));
     }
@@ -414,6 +450,15 @@ public final class SessionCatalog implements Catalog {
     writeIds.forEach(client::forgetWrite);
     finishTransaction(remainingTables);
     return loadVersion;
+  }
+
+  private static CatalogCommand removeNames(CatalogCommand command) {
+    return switch (command) {
+      case CatalogCommand.ChangeSchema named -> new CatalogCommand.ChangeSchema(named.change());
+      case CatalogCommand.WithReservedIds(long firstId, int firstProjectionId, var inner) ->
+          new CatalogCommand.WithReservedIds(firstId, firstProjectionId, removeNames(inner));
+      default -> command;
+    };
   }
 
   private synchronized List<TransactionStep> listPermanentSteps() {

@@ -18,10 +18,15 @@ record AlterRelationTask(SqlStatement.AlterRelation statement) implements Defini
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     CatalogRelation relation =
         new RelationFinder(context)
-            .findRelation(
+            .findOwnedRelation(
                 statement.name(),
                 statement.kind() == RelationKind.TABLE ? null : statement.kind(),
                 statement.ifExists());

@@ -1,5 +1,8 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.sql.SqlStatement;
 
 /** ALTER TABLE. */
@@ -11,12 +14,36 @@ record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTa
   }
 
   @Override
+  public boolean checksRequirements() {
+    return statement.action() instanceof SqlStatement.DropLoad || changesDefinition(statement.action());
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
-    if (statement.ifExists() && context.processor().findRelation(statement.table()) == null) {
-      return PendingDefinition.NONE;
-    }
-    return createActionTask(statement.action())
-        .resolveChange(context.processor().getTable(statement.table()), context);
+    TableSchema table =
+        new RelationFinder(context)
+            .findTable(
+                statement.table(),
+                statement.ifExists(),
+                statement.action() instanceof SqlStatement.DropLoad
+                    ? object -> Requirement.of(object, ObjectPrivilege.DELETE)
+                    : Requirement::ofOwnership);
+    return table == null
+        ? PendingDefinition.NONE
+        : createActionTask(statement.action()).resolveChange(table, context);
+  }
+
+  private static boolean changesDefinition(SqlStatement.TableAction action) {
+    return switch (action) {
+      case SqlStatement.TableActions(var actions) ->
+          actions.stream().allMatch(AlterTableTask::changesDefinition);
+      case SqlStatement.AddColumn _,
+          SqlStatement.AlterColumnType _,
+          SqlStatement.DropColumn _,
+          SqlStatement.SetOptions _ ->
+          true;
+      default -> false;
+    };
   }
 
   static TableActionTask createActionTask(SqlStatement.TableAction action) {

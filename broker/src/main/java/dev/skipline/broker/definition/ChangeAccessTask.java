@@ -49,6 +49,12 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
     return action.isRevocation() ? "REVOKE" : "GRANT";
   }
 
+  /** The catalog checks grant options, admin options and owners. */
+@Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     return context.prepareChanges(listChanges(context));
@@ -63,7 +69,7 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
                   .map(name ->
                       bindGrant(
                           requireNonNull(
-                              new RelationFinder(context).findRelation(name, null, false)),
+                              new RelationFinder(context).findRelation(name, null, false, _ -> null)),
                           clause,
                           context));
           case AccessStatement.GrantInSchemas(var names, var clause) -> {
@@ -114,7 +120,7 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
                           .findRelation(
                               set.name(),
                               set.kind() == RelationKind.TABLE ? null : set.kind(),
-                              set.ifExists()))
+                              set.ifExists(), _ -> null))
                   .map(relation ->
                       new AccessChange.SetOwner(
                           getObject(relation), context.resolveRoleName(set.owner())));

@@ -16,6 +16,11 @@ record CommentOnColumnTask(SqlStatement.CommentOnColumn statement) implements De
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     CatalogRelation relation =
         new RelationFinder(context).getCommentedRelation(statement.relation(), null);

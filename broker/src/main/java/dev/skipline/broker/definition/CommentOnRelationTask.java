@@ -13,6 +13,11 @@ record CommentOnRelationTask(SqlStatement.CommentOnRelation statement) implement
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     CatalogRelation relation =
         new RelationFinder(context).getCommentedRelation(statement.name(), statement.kind());

@@ -11,7 +11,13 @@ record CommentOnSchemaTask(SqlStatement.CommentOnSchema statement) implements De
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
+    context.checkSchemaOwnership(statement.name());
     RelationFinder.checkUserSchema(statement.name());
     RelationFinder.checkPermanent(statement.name(), "COMMENT");
     return context.prepareNamespaceChange(

@@ -1,5 +1,6 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.access.Requirement;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.core.schema.Column;
@@ -22,8 +23,13 @@ record CreateIndexTask(SqlStatement.CreateIndex statement) implements Definition
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
-    TableSchema table = context.processor().getTable(statement.table());
+    TableSchema table = new RelationFinder(context).getTable(statement.table(), Requirement::ofOwnership);
     RelationName tableName = RelationName.ofStoredName(table.name(), context.getNamespace());
     String name =
         statement.name() != null

@@ -1,5 +1,8 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.storage.part.Table;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.access.Requirement;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -21,6 +24,11 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     return new RelationCreator(context)
         .prepareCreation(
@@ -32,10 +40,12 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
         RollupBinder.bindDefinition(statement, name.getStoredName(), context.processor());
 
     TableSchema table =
-        context
-            .processor()
-            .getTable(
-                SqlParser.parseViewText(statement.queryText()).references().getFirst().name());
+        context.processor().getSnapshot().getTables().values().stream()
+            .map(Table::schema)
+            .filter(schema -> schema.id() == change.tableId())
+            .findFirst()
+            .orElseThrow();
+    context.checkRequirement(Requirement.ofOwnership(Securable.ofTable(table)));
     if (name.isTemporary() || table.isTemporary()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,

@@ -1,5 +1,8 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.access.Requirement;
 import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -16,7 +19,13 @@ record CreateSchemaTask(SqlStatement.CreateSchema statement) implements Definiti
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
+    context.checkRequirement(Requirement.of(Securable.DATABASE, ObjectPrivilege.CREATE));
     checkNewName(statement.name());
     SchemaChange change = new SchemaChange.CreateSchema(statement.name(), statement.ifNotExists());
     return context.prepareNamespaceChange(

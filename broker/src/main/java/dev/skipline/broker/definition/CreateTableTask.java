@@ -27,6 +27,11 @@ record CreateTableTask(SqlStatement.CreateTable statement) implements Definition
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     if (statement.columns().stream().anyMatch(SqlStatement.ColumnDefinition::isNotNull)) {
       Transaction.checkUpgraded(context.database(), "NOT NULL");

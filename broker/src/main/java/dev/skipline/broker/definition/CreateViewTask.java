@@ -17,6 +17,11 @@ record CreateViewTask(SqlStatement.CreateView statement) implements DefinitionTa
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     RelationName name = new RelationCreator(context).resolveNewName(statement.name());
     View view = ViewDefinitionBinder.bindDefinition(statement, context.processor());
@@ -26,7 +31,8 @@ record CreateViewTask(SqlStatement.CreateView statement) implements DefinitionTa
       throw SqlErrors.createUnsupportedError("a view of a temporary table");
     }
     if (statement.replaces()) {
-      var _ = new RelationFinder(context).findRelation(name, RelationKind.VIEW, true);
+      // The catalog checks the owner of a view that is replaced.
+      var _ = new RelationFinder(context).findRelation(name, RelationKind.VIEW, true, _ -> null);
     }
     return context.prepareNamespaceChange(
         new SchemaChange.DefineView(name.getStoredName(), view, statement.replaces()));

@@ -1,5 +1,8 @@
 package dev.skipline.broker.definition;
 
+import java.util.Set;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.access.Requirement;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.broker.query.QueryProcessor;
@@ -12,8 +15,24 @@ import dev.skipline.sql.RoleName;
 import java.util.Collection;
 import java.util.List;
 
-/** The snapshot, user and database of a {@link DefinitionTask}. */
-record DefinitionContext(QueryProcessor processor, SessionDatabase database) {
+/**
+ * The snapshot, user and database of a {@link DefinitionTask}.
+ *
+ * @param requirements those that the task has checked so far, which its commit checks again
+ */
+record DefinitionContext(QueryProcessor processor, SessionDatabase database, Set<Requirement> requirements) {
+  /** Throws unless the role meets {@code requirement}. */
+  void checkRequirement(Requirement requirement) {
+    processor.getRights().checkRequirement(requirement);
+    requirements.add(requirement);
+  }
+
+  /** Throws unless the schema exists and the role owns it. */
+  void checkSchemaOwnership(String name) {
+    getNamespace().checkSchema(name);
+    checkRequirement(Requirement.ofOwnership(Securable.ofSchema(name)));
+  }
+
   String getUserName() {
     return processor.getUser().name();
   }
@@ -46,7 +65,7 @@ record DefinitionContext(QueryProcessor processor, SessionDatabase database) {
   }
 
   PendingDefinition prepareChange(SchemaChange change) {
-    return new PendingChange(change, database);
+    return new PendingChange(change, database.prepareChange(change, processor.getSnapshot()));
   }
 
   /** The catalog applies all of {@code changes} or none. */

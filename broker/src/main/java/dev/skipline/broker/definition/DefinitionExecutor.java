@@ -1,5 +1,6 @@
 package dev.skipline.broker.definition;
 
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.query.QueryProcessor;
@@ -31,16 +32,18 @@ public final class DefinitionExecutor {
   /** Checks the statement, collects its changes and returns its command tag. */
   public String resolveDefinition(SqlStatement.Definition definition) {
     DefinitionTask task = createTask(definition);
-    DefinitionContext context = new DefinitionContext(processor, statement.getDatabase());
-    List<Requirement> requirements =
-        statement.getRights().isAdministrator() || !context.supportsNamespaces()
-            ? null
-            : new DefinitionRequirements(context).listRequirements(definition);
-    authorization =
-        requirements == null
-            ? statement.authorizeChange(task.getRequiredPrivilege(statement.getUser().name()))
-            : statement.authorizeRequirements(requirements);
-    pending = task.resolveChange(context);
+    DefinitionContext context =
+        new DefinitionContext(processor, statement.getDatabase(), new LinkedHashSet<>());
+    if (task.checksRequirements()
+        && context.supportsNamespaces()
+        && !statement.getRights().isAdministrator()) {
+      pending = task.resolveChange(context);
+      authorization = statement.authorizeRequirements(List.copyOf(context.requirements()));
+    } else {
+      authorization =
+          statement.authorizeChange(task.getRequiredPrivilege(statement.getUser().name()));
+      pending = task.resolveChange(context);
+    }
     return task.getCommandTag();
   }
 

@@ -8,8 +8,16 @@ interface DefinitionTask {
   String getCommandTag();
 
   /**
-   * Returns the privilege that {@code userName} needs, or null if any user may run the statement.
-   * {@link DefinitionRequirements} lists what ownership and grants allow instead.
+   * Whether ownership and grants can allow the statement. {@link #resolveChange} then passes each
+   * object to {@link DefinitionContext#checkRequirement} where it resolves its name.
+   */
+  default boolean checksRequirements() {
+    return false;
+  }
+
+  /**
+   * Returns the cluster-wide privilege that {@code userName} needs otherwise, or null if any user
+   * may run the statement.
    */
   default User.@Nullable Privilege getRequiredPrivilege(String userName) {
     return User.Privilege.ADMIN;

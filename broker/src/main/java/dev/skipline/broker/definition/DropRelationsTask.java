@@ -1,5 +1,7 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.access.Requirement;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.pgcatalog.CatalogRelation;
 import dev.skipline.core.error.SqlException;
@@ -22,13 +24,18 @@ record DropRelationsTask(SqlStatement.DropRelations statement) implements Defini
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     boolean cascades = statement.behavior() == SqlStatement.DropBehavior.CASCADE;
     Set<SchemaChange> changes = new LinkedHashSet<>();
     Set<String> viewNames = new LinkedHashSet<>();
     for (RelationName name : statement.names()) {
       CatalogRelation relation =
-          new RelationFinder(context).findRelation(name, statement.kind(), statement.ifExists());
+          new RelationFinder(context).findRelation(name, statement.kind(), statement.ifExists(), found -> getRequirement(found, context));
       if (relation == null) {
         continue;
       }
@@ -53,6 +60,13 @@ record DropRelationsTask(SqlStatement.DropRelations statement) implements Defini
       changes.add(new SchemaChange.DropViews(List.copyOf(viewNames), cascades));
     }
     return context.prepareChanges(changes);
+  }
+
+  /** The owner of a schema may drop any relation in it. */
+  private static Requirement getRequirement(CatalogRelation relation, DefinitionContext context) {
+    Securable schema = Securable.ofSchema(relation.schema());
+    return Requirement.ofOwnership(
+        context.processor().getRights().isOwner(schema) ? schema : relation.getSecurable());
   }
 
   private static void checkNoRollup(TableSchema table) {

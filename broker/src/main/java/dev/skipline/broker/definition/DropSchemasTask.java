@@ -14,17 +14,22 @@ record DropSchemasTask(SqlStatement.DropSchemas statement) implements Definition
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
-    statement.names().forEach(RelationFinder::checkUserSchema);
-    if (statement.names().contains(Namespace.PUBLIC_SCHEMA)
-        || statement.names().contains(Namespace.TEMPORARY_SCHEMA)) {
-      throw SqlErrors.createUnsupportedError("dropping the schema public or pg_temp");
-    }
     List<String> names =
         statement.names().stream()
             .distinct()
             .filter(name -> !statement.ifExists() || context.getNamespace().hasSchema(name))
             .toList();
+    names.forEach(context::checkSchemaOwnership);
+    names.forEach(RelationFinder::checkUserSchema);
+    if (names.contains(Namespace.PUBLIC_SCHEMA) || names.contains(Namespace.TEMPORARY_SCHEMA)) {
+      throw SqlErrors.createUnsupportedError("dropping the schema public or pg_temp");
+    }
     return names.isEmpty()
         ? PendingDefinition.NONE
         : context.prepareNamespaceChange(new SchemaChange.DropSchemas(names, statement.cascades()));

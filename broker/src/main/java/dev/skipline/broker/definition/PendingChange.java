@@ -1,13 +1,14 @@
 package dev.skipline.broker.definition;
 
+import java.util.function.Consumer;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.SessionDatabase;
 
 /** A definition that only submits {@code change}, which can therefore be combined with others. */
-record PendingChange(SchemaChange change, SessionDatabase database) implements PendingDefinition {
+record PendingChange(SchemaChange change, Consumer<QueryContext> action) implements PendingDefinition {
   @Override
   public void commitChange(QueryContext query) {
-    database.changeSchema(change, query);
+    action.accept(query);
   }
 }

@@ -1,5 +1,9 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.catalog.state.ResolvedNames;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.access.Requirement;
 import dev.skipline.broker.pgcatalog.CatalogRelation;
 import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.error.SqlException;
@@ -25,15 +29,15 @@ record RelationCreator(DefinitionContext context) {
     if (existing != null && (existing.projection() == null || existing.projection().ready())) {
       return PendingDefinition.NONE;
     }
-    SchemaChange change = binder.apply(resolved);
+    PendingDefinition change = context.prepareChange(binder.apply(resolved));
     return query -> createUnlessExists(resolved.getStoredName(), change, query);
   }
 
   /** Waits for another statement's build of {@code name}, whose failure drops the projection. */
-  private void createUnlessExists(String name, SchemaChange change, QueryContext query) {
+  private void createUnlessExists(String name, PendingDefinition change, QueryContext query) {
     do {
       try {
-        context.database().changeSchema(change, query);
+        change.commitChange(query);
         return;
       } catch (SqlException failure) {
         if (failure.getState() != SqlState.DUPLICATE_TABLE) {
@@ -43,15 +47,17 @@ record RelationCreator(DefinitionContext context) {
     } while (!context.database().awaitRelation(name, query));
   }
 
-  /** Throws unless a new relation may have {@code name}; returns the name in its schema. */
+  /** Throws unless the role may give a relation {@code name}; returns the name in its schema. */
   RelationName resolveNewName(RelationName name) {
     String schemaName = chooseSchema(name);
     RelationName resolved = new RelationName(schemaName, name.name());
     if (resolved.isTemporary()) {
+      context.checkRequirement(Requirement.of(Securable.DATABASE, ObjectPrivilege.TEMPORARY));
       Transaction.checkUpgraded(context.database(), "a temporary table");
       return resolved;
     }
     context.getNamespace().checkSchema(schemaName);
+    context.checkRequirement(Requirement.of(Securable.ofSchema(schemaName), ObjectPrivilege.CREATE));
     RelationFinder.checkUserSchema(schemaName);
     if (name.name().startsWith("pg_")) {
       throw SqlException.of(
@@ -63,11 +69,21 @@ record RelationCreator(DefinitionContext context) {
           "relation name \"%s\" begins with the name of a schema and a dot",
           name.name());
     }
+    // An older catalog would put the relation into a schema that is created before its commit.
+    if (schemaName.equals(RelationName.PUBLIC_SCHEMA)
+        && name.name().contains(".")
+        && context.processor().getSnapshot().getFeatureLevel() < ResolvedNames.FEATURE_LEVEL
+        && !context.processor().getRights().isAdministrator()) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "relation name \"%s\" has a dot, which in schema public needs the ADMIN privilege until `skipline admin finalize-upgrade`",
+          name.name());
+    }
     return resolved;
   }
 
   /** Returns the schema of a new relation with {@code name}. */
-  String chooseSchema(RelationName name) {
+  private String chooseSchema(RelationName name) {
     if (name.schema() != null) {
       return name.schema();
     }

@@ -1,5 +1,9 @@
 package dev.skipline.broker.definition;
 
+import java.util.function.Function;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.schema.TableSchema;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.pgcatalog.CatalogRelation;
@@ -11,15 +15,19 @@ import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves the name of an existing relation that a statement changes. */
+/** Resolves the name of an existing relation that a statement changes, and authorizes that. */
 record RelationFinder(DefinitionContext context) {
   /**
    * Returns null if the relation or its schema is absent and {@code ifExists} allows that.
    *
    * @param kind that which the statement names; null if it takes any
+   * @param getRequirement returns what the role needs to change the relation; null for nothing
    */
   @Nullable CatalogRelation findRelation(
-      RelationName name, @Nullable RelationKind kind, boolean ifExists) {
+      RelationName name,
+      @Nullable RelationKind kind,
+      boolean ifExists,
+      Function<CatalogRelation, @Nullable Requirement> getRequirement) {
     context.processor().getRights().checkSchemaUsage(name.schema());
     CatalogRelation relation = context.processor().getCatalog().findRelation(name);
     if (relation == null) {
@@ -35,7 +43,10 @@ record RelationFinder(DefinitionContext context) {
           kind == null ? "relation" : kind.getSqlName(),
           name);
     }
-
+    Requirement requirement = getRequirement.apply(relation);
+    if (requirement != null) {
+      context.checkRequirement(requirement);
+    }
     if (kind != null && relation.kind() != kind) {
       throw SqlException.of(
           SqlState.WRONG_OBJECT_TYPE,
@@ -48,8 +59,28 @@ record RelationFinder(DefinitionContext context) {
     return relation;
   }
 
+  /** Like {@link #findRelation}, for a change that needs ownership. */
+  @Nullable CatalogRelation findOwnedRelation(
+      RelationName name, @Nullable RelationKind kind, boolean ifExists) {
+    return findRelation(
+        name, kind, ifExists, relation -> Requirement.ofOwnership(relation.getSecurable()));
+  }
+
+  /** Like {@link #findRelation}, for a table. */
+  @Nullable TableSchema findTable(
+      RelationName name, boolean ifExists, Function<Securable, Requirement> getRequirement) {
+    CatalogRelation relation =
+        findRelation(
+            name, RelationKind.TABLE, ifExists, found -> getRequirement.apply(found.getSecurable()));
+    return relation == null ? null : relation.getTableSchema();
+  }
+
+  TableSchema getTable(RelationName name, Function<Securable, Requirement> getRequirement) {
+    return requireNonNull(findTable(name, false, getRequirement));
+  }
+
   CatalogRelation getCommentedRelation(RelationName name, @Nullable RelationKind kind) {
-    CatalogRelation relation = requireNonNull(findRelation(name, kind, false));
+    CatalogRelation relation = requireNonNull(findOwnedRelation(name, kind, false));
     checkPermanent(relation.schema(), "COMMENT");
     return relation;
   }

@@ -1,5 +1,8 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.access.Requirement;
 import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
@@ -21,12 +24,18 @@ record RenameSchemaTask(SqlStatement.RenameSchema statement) implements Definiti
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     context.checkSupportsNamespaces();
     String name = statement.name();
     String newName = statement.newName();
     Namespace namespace = context.getNamespace();
-    namespace.checkSchema(name);
+    context.checkSchemaOwnership(name);
+    context.checkRequirement(Requirement.of(Securable.DATABASE, ObjectPrivilege.CREATE));
     RelationFinder.checkUserSchema(name);
     if (!namespace.schemas().contains(name)) {
       throw SqlErrors.createUnsupportedError("renaming the schema public or pg_temp");

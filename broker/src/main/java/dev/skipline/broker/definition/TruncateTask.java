@@ -1,5 +1,8 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.sql.RelationName;
@@ -15,13 +18,20 @@ record TruncateTask(SqlStatement.Truncate statement) implements DefinitionTask {
   }
 
   @Override
+  public boolean checksRequirements() {
+    return true;
+  }
+
+  @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     Transaction.checkUpgraded(context.database(), "TRUNCATE");
     long loadVersion = context.processor().getSnapshot().getLoadVersion();
     Set<SchemaChange> changes = new LinkedHashSet<>();
     for (RelationName name : statement.tables()) {
-      changes.add(
-          new SchemaChange.TruncateTable(context.processor().getTable(name).id(), loadVersion));
+      TableSchema table =
+          new RelationFinder(context)
+              .getTable(name, object -> Requirement.of(object, ObjectPrivilege.TRUNCATE));
+      changes.add(new SchemaChange.TruncateTable(table.id(), loadVersion));
     }
     return context.prepareChanges(changes);
   }

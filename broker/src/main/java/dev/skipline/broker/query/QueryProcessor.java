@@ -272,20 +272,24 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       return new NamedRelation.StoredView(name, view, text, namespace);
     }
     Table table = snapshot.getTables().get(name.getStoredName());
-    return table != null ? new NamedRelation.Stored(name, table) : findMaterializedView(name);
-  }
+    return table != null ? new NamedRelation.Stored(name, table) : findProjection(name);
+ }
 
   private ViewText parseView(View view) {
     getMemory().reserveBytes(ParsedStatement.estimateBytes(view.queryText()));
     return SqlParser.parseViewText(view.queryText());
   }
 
-  private @Nullable NamedRelation findMaterializedView(RelationName name) {
+  /** As in PostgreSQL and {@link CatalogObjects}, an index hides the relations of later schemas. */
+  private @Nullable NamedRelation findProjection(RelationName name) {
+    String storedName = name.getStoredName();
     for (Table table : snapshot.getTables().values()) {
       for (Projection projection : table.schema().projections()) {
-        if (projection instanceof Projection.Rollup rollup
-            && rollup.name().equals(name.getStoredName())) {
-          return new NamedRelation.MaterializedView(name, table, rollup);
+        if (projection.name().equals(storedName)) {
+          if (projection instanceof Projection.Rollup rollup) {
+            return new NamedRelation.MaterializedView(name, table, rollup);
+          }
+          throw SqlException.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is an index", name);
         }
       }
     }

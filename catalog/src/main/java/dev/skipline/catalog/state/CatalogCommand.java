@@ -61,8 +61,13 @@ public sealed interface CatalogCommand
     }
   }
 
+  /** {@code names} needs {@link ResolvedNames#FEATURE_LEVEL}. */
   @Tag(3)
-  record ChangeSchema(SchemaChange change) implements CatalogCommand {}
+  record ChangeSchema(SchemaChange change, @Nullable ResolvedNames names) implements CatalogCommand {
+    public ChangeSchema(SchemaChange change) {
+      this(change, null);
+    }
+  }
 
   /** Opens a write. The result's value is its ID. */
   @Tag(4)

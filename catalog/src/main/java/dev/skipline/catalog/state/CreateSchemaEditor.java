@@ -36,6 +36,9 @@ final class CreateSchemaEditor {
         namespace.copyWith(copy -> {
           copy.schemas.add(name);
           copy.droppedSchemas.remove(name);
+          if (editor.previous.featureLevel() >= ResolvedNames.FEATURE_LEVEL) {
+            copy.schemaIds.put(name, editor.allocateId());
+          }
         });
     new OwnerEditor(editor).initializeObject(Securable.ofSchema(name));
   }

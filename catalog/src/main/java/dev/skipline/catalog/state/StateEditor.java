@@ -120,7 +120,7 @@ final class StateEditor {
         value = applyCommand(command);
       }
       case CatalogCommand.Initialize command -> initializeCluster(command);
-      case CatalogCommand.ChangeSchema(var change) -> new SchemaEditor(this).applyChange(change);
+      case CatalogCommand.ChangeSchema command -> ResolvedNames.applyChange(this, command);
       case CatalogCommand.BeginWrite(long tableId) ->
           value = beginWrite(previous.getTable(tableId).schema().id());
       case CatalogCommand.BeginStagedWrite(long tableId) -> value = beginWrite(tableId);

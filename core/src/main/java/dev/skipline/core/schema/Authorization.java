@@ -1,5 +1,6 @@
 package dev.skipline.core.schema;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.core.access.Requirement;
@@ -29,6 +30,15 @@ public record Authorization(
 
   public List<Requirement> listRequirements() {
     return requireNonNullElse(requirements, List.of());
+  }
+
+  public Authorization withRequirement(Requirement requirement) {
+    return new Authorization(
+        userName,
+        userId,
+        privilege,
+        roleName,
+        Stream.concat(listRequirements().stream(), Stream.of(requirement)).distinct().toList());
   }
 
   /** Returns the rights of the acting role, or throws unless they allow the change. */

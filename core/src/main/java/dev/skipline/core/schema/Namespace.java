@@ -1,5 +1,6 @@
 package dev.skipline.core.schema;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableSortedMap;
@@ -28,6 +29,8 @@ import java.util.function.Consumer;
  * @param views by stored name
  * @param relationComments by {@linkplain #getCommentKey relation}, then by column ID or {@link
  *     #WHOLE_RELATION}. It may have entries of dropped objects, whose IDs are never reused.
+ * @param schemaIds of the schemas that were created or renamed since protocol version 6; null
+ *     without any, so that earlier releases can read the record
  */
 public record Namespace(
     Set<String> schemas,
@@ -35,7 +38,8 @@ public record Namespace(
     Map<String, View> views,
     Map<String, String> schemaComments,
     Map<Long, Map<Integer, String>> relationComments,
-    AccessControl access) {
+    AccessControl access,
+    @Nullable Map<String, Long> schemaIds) {
   /** The protocol version that adds namespaces, and the renaming and removal of columns. */
   public static final int FEATURE_LEVEL = 5;
 
@@ -51,6 +55,8 @@ public record Namespace(
   /** The column ID of a comment on a relation. */
   public static final int WHOLE_RELATION = 0;
 
+  private static final long NO_SCHEMA_ID = -1;
+
   /** Without PostgreSQL's default comment, pg_dump writes a COMMENT that removes it. */
   public static final Namespace INITIAL =
       new Namespace(
@@ -58,8 +64,7 @@ public record Namespace(
           List.of(),
           Map.of(),
           Map.of(PUBLIC_SCHEMA, "standard public schema"),
-          Map.of(),
-          AccessControl.INITIAL);
+          Map.of(), AccessControl.INITIAL, null);
 
   public Namespace {
     schemas = ImmutableSortedSet.copyOf(schemas);
@@ -68,6 +73,18 @@ public record Namespace(
     schemaComments = ImmutableSortedMap.copyOf(schemaComments);
     relationComments = ImmutableSortedMap.copyOf(relationComments);
     access = requireNonNullElse(access, AccessControl.INITIAL);
+    schemaIds = schemaIds == null || schemaIds.isEmpty() ? null : ImmutableSortedMap.copyOf(schemaIds);
+  }
+
+  /**
+   * Returns a number that distinguishes a schema of {@link #schemas} from all earlier and later
+   * ones with its name, or null if there is none.
+   */
+  public @Nullable Long findSchemaId(String name) {
+    if (!schemas.contains(name)) {
+      return null;
+    }
+    return schemaIds == null ? NO_SCHEMA_ID : schemaIds.getOrDefault(name, NO_SCHEMA_ID);
   }
 
   public boolean hasSchema(String name) {
@@ -128,17 +145,17 @@ public record Namespace(
         copy.droppedSchemas,
         copy.views,
         copy.schemaComments,
-        copy.relationComments,
-        access);
+        copy.relationComments, access, copy.schemaIds);
   }
 
   public Namespace withAccess(AccessControl changed) {
-    return new Namespace(schemas, droppedSchemas, views, schemaComments, relationComments, changed);
+    return new Namespace(schemas, droppedSchemas, views, schemaComments, relationComments, changed, schemaIds);
   }
 
   /** Mutable copies of the components. */
   public final class Copy {
     public final Set<String> schemas = new HashSet<>(schemas());
+    public final Map<String, Long> schemaIds = new HashMap<>(requireNonNullElse(schemaIds(), Map.of()));
     public final List<String> droppedSchemas = new ArrayList<>(droppedSchemas());
     public final Map<String, View> views = new HashMap<>(views());
     public final Map<String, String> schemaComments = new HashMap<>(schemaComments());

@@ -1,5 +1,6 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Table;
 import java.util.List;
@@ -55,6 +56,14 @@ public interface SessionDatabase extends Database {
    * @param replacedLoadIds committed loads whose rows the same commit removes
    */
   TableLoad beginLoad(TableSchema table, @Nullable String loadId, List<String> replacedLoadIds);
+
+  /**
+   * Returns the action that calls {@link #changeSchema}. It fails with 40001 if the change would
+   * then affect other objects than in {@code snapshot}.
+   */
+  default Consumer<QueryContext> prepareChange(SchemaChange change, Snapshot snapshot) {
+    return context -> changeSchema(change, context);
+  }
 
   /** Removes rows as one change, and returns their number. */
   long deleteRows(TableSchema table, RowDeletion deletion, QueryContext context);
