@@ -7,6 +7,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.ingest.worker.OutdatedRollups;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -83,29 +84,15 @@ public final class RewriteScheduler implements AutoCloseable {
   }
 
   private static void pollErasures(ErasureTracker erasures) throws InterruptedException {
-    try {
-      if (erasures.advanceErasures()) {
-        return;
-      }
-    } catch (RuntimeException | OutOfMemoryError failure) {
-      FatalErrors.exitIfFatal(failure);
-      LOGGER.warn("A step of an erasure failed and will be retried: {}", failure.toString());
+    if (!BackgroundSteps.tryStep("The tracking of erasures", erasures::advanceErasures)) {
+      Thread.sleep(POLL_INTERVAL);
     }
-    Thread.sleep(POLL_INTERVAL);
   }
 
   private void pollTables(Duration interval, Consumer<Table> action) throws InterruptedException {
-
     for (Table table : catalog.getCachedState().tables().values()) {
-      try {
-        action.accept(table);
-      } catch (RuntimeException | OutOfMemoryError failure) {
-        FatalErrors.exitIfFatal(failure);
-        LOGGER.warn(
-            "A rewrite of table {} failed and will be retried: {}",
-            table.schema().name(),
-            failure.toString());
-      }
+      BackgroundSteps.tryAction(
+          "A rewrite of table " + table.schema().name(), () -> action.accept(table));
     }
     Thread.sleep(interval);
   }
