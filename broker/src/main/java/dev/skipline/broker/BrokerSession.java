@@ -89,6 +89,11 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
+  public Map<Long, User> getTemporaryOwners() {
+    return catalog.getTemporaryOwners();
+  }
+
+  @Override
   public void dropTemporaryTables() {
     catalog.dropTemporaryTables();
   }

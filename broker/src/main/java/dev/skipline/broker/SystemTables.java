@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.planner.database.Snapshot;
 import com.google.common.base.Ascii;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.NodeMetrics;
@@ -146,7 +147,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
           columns,
           (snapshot, rights) -> {
             Set<Long> tableIds =
-                snapshot.getTables().values().stream()
+                getState(snapshot).tables().values().stream()
                     .map(Table::schema)
                     .filter(table ->
                         Stream.of(
@@ -178,10 +179,14 @@ record SystemTables(CatalogClient catalog, FileClient files) {
           columns,
           (snapshot, _) ->
               Cancellation.awaitBlockingRead(
-                      () -> rows.apply(((BrokerSnapshot) snapshot).lease().getState()),
+                      () -> rows.apply(getState(snapshot)),
                       Stream::close)
                   .map(this::boxRow)
                   .toList());
+    }
+
+    private static CatalogState getState(Snapshot snapshot) {
+      return ((BrokerSnapshot) snapshot).lease().getCommittedState();
     }
 
     private List<@Nullable Object> boxRow(R row) {

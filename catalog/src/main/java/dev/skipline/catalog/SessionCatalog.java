@@ -1,5 +1,6 @@
 package dev.skipline.catalog;
 
+import dev.skipline.core.schema.User;
 import dev.skipline.catalog.state.ResolvedNames;
 import dev.skipline.catalog.state.NameCollector;
 import static dev.skipline.catalog.state.TransactionRules.countRows;
@@ -53,6 +54,7 @@ public final class SessionCatalog implements Catalog {
   // Guarded by this.
   private final List<TransactionStep> steps = new ArrayList<>();
   private final Map<Long, Copy> copiesByTable = new HashMap<>();
+  private final Map<Long, User> temporaryOwners = new HashMap<>();
   private TemporaryTables temporaryTables = TemporaryTables.EMPTY;
   private @Nullable View view;
 
@@ -173,10 +175,12 @@ public final class SessionCatalog implements Catalog {
     return addSteps(client.leaseCachedState());
   }
 
-  private CatalogLease addSteps(CatalogLease lease) {
+  private synchronized CatalogLease addSteps(CatalogLease lease) {
     try {
       // A lease also keeps the files of later states.
-      return new CatalogLease(getCachedState(), lease::close);
+      CatalogState base = client.getCachedState();
+      TemporaryTables committed = temporaryTables;
+      return new CatalogLease(applySteps(base), () -> committed.addToState(base), lease::close);
     } catch (RuntimeException failure) {
       lease.close();
       throw failure;
@@ -297,7 +301,19 @@ public final class SessionCatalog implements Catalog {
               authorizations,
               isTemporary,
               timeMillis));
+      if (createsTemporaryTable(change)) {
+        recordTemporaryOwner(authorizations.getFirst().checkRights(before.users(), before.namespace()).getUser());
+      }
     }
+  }
+
+  private synchronized void recordTemporaryOwner(User owner) {
+    temporaryOwners.put(getLastCreatedTable().id(), owner);
+  }
+
+  /** Returns the roles that created the temporary tables, by table ID. */
+  public synchronized Map<Long, User> getTemporaryOwners() {
+    return Map.copyOf(temporaryOwners);
   }
 
   private synchronized boolean hasTemporaryTables() {
@@ -471,6 +487,7 @@ public final class SessionCatalog implements Catalog {
     steps.clear();
     copiesByTable.clear();
     temporaryTables = remainingTables;
+    temporaryOwners.keySet().retainAll(remainingTables.loads().keySet());
     view = null;
     writeIds.forEach(this::abortWrite);
   }

@@ -1,5 +1,10 @@
 package dev.skipline.broker.copy;
 
+import com.google.common.primitives.Longs;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.formats.InputOptions;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.definition.TableDefinitions;
 import dev.skipline.broker.query.QueryProcessor;
@@ -31,7 +36,8 @@ public final class CopyFromResult implements StatementResult.CopyIn {
       QueryProcessor processor,
       Transaction transaction) {
     this.statement = statement;
-    table = processor.getTable(copy.table());
+    options = new HashMap<>(copy.options());
+    table = processor.getLoadTarget(copy.table(), copy.columnNames(), removeTableId(options));
     transaction.checkLoadable(table);
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
     InsertExecutor.authorizeLoad(
@@ -39,11 +45,22 @@ public final class CopyFromResult implements StatementResult.CopyIn {
         columns.isEmpty() ? table.columns() : columns,
         OverwriteOptions.isOverwrite(copy.options()),
         statement);
+    processor.addLoadTarget(copy.table(), table);
     statement.releaseSnapshot();
-    options = new HashMap<>(copy.options());
     options.putIfAbsent("timezone", statement.getSettings().getTimeZone().getId());
-    load = transaction.joinLoad(table, columns.isEmpty() ? table.columns() : columns);
+    boolean hasRows = !InputOptions.removeBoolean(new HashMap<>(options), "await_shards");
+    load = transaction.joinLoad(table, columns.isEmpty() && hasRows ? table.columns() : columns, statement.getSettings());
     load.prepareInput(options, statement.getContext());
+  }
+
+  private static @Nullable Long removeTableId(Map<String, String> options) {
+    String text = options.remove("table_id");
+    Long tableId = text == null ? null : Longs.tryParse(text);
+    if (text != null && tableId == null) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE, "TABLE_ID must be an integer, not \"%s\"", text);
+    }
+    return tableId;
   }
 
   @Override

@@ -42,7 +42,7 @@ public record InsertExecutor(
   /** Returns the function that binds the rows of {@code insert} with the types of their columns. */
   public static Function<BindContext, BoundQuery> createBinder(
       SqlStatement.Insert insert, QueryProcessor processor) {
-    List<Column> targets = listTargets(insert, processor.getTable(insert.table()));
+    List<Column> targets = listTargets(insert, processor.getLoadTarget(insert.table(), insert.columnNames(), null));
     return pass ->
         AssignmentBinder.bindRows(insert.query(), targets, !insert.columnNames().isEmpty(), pass);
   }
@@ -78,7 +78,7 @@ public record InsertExecutor(
   /** Returns the command tag. */
   public String insertRows(SqlStatement.Insert insert, List<Constant> parameters) {
     Transaction.checkUpgraded(statement.getDatabase(), "INSERT");
-    TableSchema table = processor.getTable(insert.table());
+    TableSchema table = processor.getLoadTarget(insert.table(), insert.columnNames(), null);
     transaction.checkLoadable(table);
     Function<BindContext, BoundQuery> binder = createBinder(insert, processor);
     List<Column> columns = listTargets(insert, table);
@@ -93,6 +93,7 @@ public record InsertExecutor(
     }
     long rowCount = appendQueryRows(table, listTargets(insert, table), binder, parameters);
     transaction.addInsertTarget(insert.table());
+    processor.addLoadTarget(insert.table(), table);
     return "INSERT 0 " + rowCount;
   }
 
@@ -113,7 +114,7 @@ public record InsertExecutor(
   }
 
   private long appendRows(TableSchema table, List<Column> columns, Supplier<BatchCursor> openRows) {
-    TableLoad load = transaction.joinLoad(table, columns);
+    TableLoad load = transaction.joinLoad(table, columns, statement.getSettings());
     try (BatchCursor rows = openRows.get()) {
       long rowCount = load.appendRows(rows, columns, statement.getContext());
       statement.addRows(rowCount);

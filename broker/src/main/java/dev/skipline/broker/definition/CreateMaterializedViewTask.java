@@ -1,5 +1,6 @@
 package dev.skipline.broker.definition;
 
+import static java.util.Objects.requireNonNull;
 import dev.skipline.storage.part.Table;
 import dev.skipline.core.access.Securable;
 import dev.skipline.core.access.Requirement;
@@ -39,12 +40,7 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
     SchemaChange.CreateProjection change =
         RollupBinder.bindDefinition(statement, name.getStoredName(), context.processor());
 
-    TableSchema table =
-        context.processor().getSnapshot().getTables().values().stream()
-            .map(Table::schema)
-            .filter(schema -> schema.id() == change.tableId())
-            .findFirst()
-            .orElseThrow();
+    TableSchema table = requireNonNull(context.processor().getSnapshot().findTable(change.tableId()));
     context.checkRequirement(Requirement.ofOwnership(Securable.ofTable(table)));
     if (name.isTemporary() || table.isTemporary()) {
       throw new SqlException(

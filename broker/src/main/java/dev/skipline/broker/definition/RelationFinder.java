@@ -30,6 +30,12 @@ record RelationFinder(DefinitionContext context) {
       Function<CatalogRelation, @Nullable Requirement> getRequirement) {
     context.processor().getRights().checkSchemaUsage(name.schema());
     CatalogRelation relation = context.processor().getCatalog().findRelation(name);
+    context
+        .processor()
+        .checkLoadTarget(
+            name,
+            relation == null ? name : relation.getFullName(),
+            relation != null && relation.kind() == RelationKind.TABLE ? relation.getTableSchema() : null);
     if (relation == null) {
       if (ifExists) {
         return null;

@@ -1,5 +1,7 @@
 package dev.skipline.broker.pgcatalog;
 
+import java.util.function.BiFunction;
+import dev.skipline.core.access.Rights;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
@@ -19,12 +21,16 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A table whose rows the broker computes for each statement. */
+/**
+ * A table whose rows the broker computes for each statement.
+ *
+ * @param source also gets the rights of the reader, who is the owner if a view reads the table
+ */
 public record ComputedTable(
     String schema,
     String name,
     List<Column> columns,
-    Function<CatalogSession, List<List<@Nullable Object>>> source) {
+    BiFunction<CatalogSession, Rights, List<List<@Nullable Object>>> source) {
   private static final Pattern COLUMN = Pattern.compile("(\\w+) ([^=]+?)(?: = ?(.*))?");
 
   public static ComputedTable of(VirtualTable table) {
@@ -32,7 +38,7 @@ public record ComputedTable(
         table.schemaName(),
         table.name(),
         table.columns(),
-        session -> table.source().listRows(session.getSnapshot(), session.getRights()));
+        (session, reader) -> table.source().listRows(session.getSnapshot(), reader));
   }
 
   /**
@@ -63,8 +69,7 @@ public record ComputedTable(
         schema,
         name,
         columns,
-        session ->
-            source
+        (session, _) -> source
                 .apply(session)
                 .map(row ->
                     PlanExpressions.concatenate(

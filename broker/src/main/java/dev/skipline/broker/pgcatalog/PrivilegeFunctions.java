@@ -99,10 +99,7 @@ final class PrivilegeFunctions {
     Set<User.Privilege> privileges =
         Maps.filterValues(CatalogObjects.PRIVILEGE_ROLES, name::equals).keySet();
     return name.equals("public") || !privileges.isEmpty()
-        ? new Rights(
-            new User(Grant.PUBLIC, -1, "", privileges),
-            Map.of(),
-            session.getRights().getNamespace())
+        ? session.getRights().withUser(new User(Grant.PUBLIC, -1, "", privileges))
         : session.getRights().resolveRole(name);
   }
 

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public interface QueryEnvironment {
   SpillSpace getSpillSpace();
 
+  LoadTargets getLoadTargets();
+
   Map<RelationName, ComputedTable> getComputedTables();
 
   /** Returns the function with {@code name} that reads or acts on sessions, if there is one. */

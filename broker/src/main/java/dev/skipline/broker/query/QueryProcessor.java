@@ -1,5 +1,7 @@
 package dev.skipline.broker.query;
 
+import dev.skipline.core.type.DataType;
+import dev.skipline.catalog.state.ResolvedNames;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.CatalogFunctions;
@@ -224,10 +226,61 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       NamedRelation relation = findInSchema(candidate);
       if (relation != null) {
         recordTable(relation);
+        checkLoadTarget(name, candidate, relation instanceof NamedRelation.Stored stored ? stored.table().schema() : null);
         return relation;
       }
     }
+    checkLoadTarget(name, name, null);
     return null;
+  }
+
+  /**
+   * Throws if {@code name}, which now denotes {@code fullName} and {@code table}, has denoted
+   * another table in a load of this transaction.
+   */
+  public void checkLoadTarget(RelationName name, RelationName fullName, @Nullable TableSchema table) {
+    LoadTargets targets = environment.getLoadTargets();
+    if (!targets.isEmpty()) {
+      targets.checkTable(createTargetKey(name), table);
+      targets.checkTable(createTargetKey(fullName), table);
+    }
+  }
+
+  private LoadTargets.Key createTargetKey(RelationName name) {
+    return new LoadTargets.Key(
+        name,
+        name.schema() != null
+            ? List.of()
+            : statement.getSettings().getSearchPath().resolveSchemas(getUser().name(), _ -> true).schemas());
+  }
+
+  /**
+   * Returns the table of a COPY or INSERT, or throws; see {@link LoadTargets}.
+   *
+   * @param tableId if not null, it selects the table instead of {@code name}
+   */
+  public TableSchema getLoadTarget(RelationName name, List<String> columnNames, @Nullable Long tableId) {
+    TableSchema table = environment.getLoadTargets().findTable(createTargetKey(name), columnNames, snapshot);
+    if (tableId != null && (table == null || table.id() != tableId)) {
+      table = snapshot.findTable(tableId);
+      if (table == null) {
+        throw SqlException.of(
+            SqlState.UNDEFINED_TABLE, "table \"%s\" with ID %d was dropped", name, tableId);
+      }
+    }
+    if (table == null) {
+      return getTable(name);
+    }
+    getRights().checkSchemaUsage(snapshot.getNamespace().getSchemaName(table.name()));
+    return table;
+  }
+
+  /** Makes {@code name} denote {@code table} in the later statements of the transaction. */
+  public void addLoadTarget(RelationName name, TableSchema table) {
+    environment.getLoadTargets().addTable(createTargetKey(name), table);
+    environment
+        .getLoadTargets()
+        .addTable(createTargetKey(RelationName.ofStoredName(table.name(), snapshot.getNamespace())), table);
   }
 
   private void recordTable(NamedRelation relation) {
@@ -260,7 +313,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     ComputedTable computed = environment.getComputedTables().get(name);
     if (computed != null) {
       return new NamedRelation.Computed(
-          name, computed.columns(), () -> readComputedTable(computed));
+          name, computed.columns(), reader -> readComputedTable(computed, reader));
     }
     Namespace namespace = snapshot.getNamespace();
     if (!name.isStorable(namespace)) {
@@ -332,10 +385,10 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     statement.getContext().getStatistics().markRestricted();
   }
 
-  private Batch readComputedTable(ComputedTable table) {
+  private Batch readComputedTable(ComputedTable table, Rights reader) {
     Batch rows =
         RowCollector.buildBatch(
-            Lists.transform(table.columns(), Column::type), table.source().apply(this));
+            Lists.transform(table.columns(), Column::type), table.source().apply(this, reader));
     TaskMemory.retainBytes(rows.estimateBytes());
     return rows;
   }
@@ -345,7 +398,17 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     return functions.computeIfAbsent(name, this::createFunction);
   }
 
+  /** Implements {@code table_id}. An older broker would refuse the COPY option that takes it. */
+  private @Nullable Long findTableId(String name) {
+    return snapshot.getFeatureLevel() < ResolvedNames.FEATURE_LEVEL
+        ? null
+        : Long.valueOf(getTable(SqlParser.parseRelationName(name)).id());
+  }
+
   private @Nullable BrokerFunction createFunction(String name) {
+    if (name.equals("table_id")) {
+      return BrokerFunction.of(DataType.BIGINT, arguments -> findTableId(arguments.getText(0)), DataType.TEXT);
+    }
     BrokerFunction function =
         environment.findSessionFunction(name, statement, searchPath, statementTime);
     if (function == null) {

@@ -1,5 +1,6 @@
 package dev.skipline.broker.session;
 
+import dev.skipline.broker.query.LoadTargets;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.query.QueryEnvironment;
 import dev.skipline.broker.querylog.QueryRecord;
@@ -123,6 +124,11 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
     if (QueryRecord.SUCCESS.equals(record.sqlState())) {
       manager.warmUp.recordSuccess(record, parameters, settings);
     }
+  }
+
+  @Override
+  public LoadTargets getLoadTargets() {
+    return transaction.getLoadTargets();
   }
 
   @Override

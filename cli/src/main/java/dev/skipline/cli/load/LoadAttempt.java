@@ -47,6 +47,7 @@ final class LoadAttempt {
 
   private final LoadClient client;
   private final LoadRequest request;
+  private final LoadTable target;
   private final boolean mayBeCommitted;
   private final int streamCount;
   private final String streamGroup = UUID.randomUUID().toString();
@@ -63,7 +64,8 @@ final class LoadAttempt {
   /**
    * @param mayBeCommitted whether an earlier attempt has sent COMMIT
    */
-  LoadAttempt(LoadClient client, LoadRequest request, boolean mayBeCommitted) {
+  LoadAttempt(LoadClient client, LoadRequest request, LoadTable target, boolean mayBeCommitted) {
+    this.target = target;
     this.mayBeCommitted = mayBeCommitted;
     this.client = client;
     this.request = request;
@@ -124,7 +126,8 @@ final class LoadAttempt {
         Statement statement = connection.createStatement()) {
       var _ = end.thenRun(() -> abortConnection(connection));
       PGConnection postgres = connection.unwrap(PGConnection.class);
-      String table = quoteTable(connection, request.table());
+      LoadTable.Reference reference = target.resolveName(connection);
+      String table = reference.sqlName();
       statement.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
 
       statement.execute("SET skipline.load_id = " + quoteLiteral(postgres, request.loadId()));
@@ -135,6 +138,9 @@ final class LoadAttempt {
       }
       Map<String, String> options = new HashMap<>();
 
+      if (reference.id() != null) {
+        options.put("table_id", reference.id());
+      }
       if (streamCount > 1) {
         options.putAll(
             Map.of("stream", streamIndex + "/" + streamCount, "stream_group", streamGroup));

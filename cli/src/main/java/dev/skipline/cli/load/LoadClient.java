@@ -72,9 +72,10 @@ public final class LoadClient {
   /** Returns once the whole load, with the files of all its shards, is committed. */
   public Result loadFiles(LoadRequest request)
       throws IOException, SQLException, InterruptedException {
+    LoadTable table = new LoadTable(request.table());
     boolean mayBeCommitted = false;
     for (int attempt = 1; ; attempt++) {
-      LoadAttempt load = new LoadAttempt(this, request, mayBeCommitted);
+      LoadAttempt load = new LoadAttempt(this, request, table, mayBeCommitted);
       try {
         return load.runStreams();
       } catch (SQLException failure) {

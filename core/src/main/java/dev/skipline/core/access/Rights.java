@@ -28,6 +28,7 @@ public final class Rights {
   private final User user;
   private final Map<String, User> users;
   private final Namespace namespace;
+  private final Map<Long, User> temporaryOwners;
 
   /** The role itself and those whose privileges it inherits, nearest first. */
   private final List<User> inheritedRoles;
@@ -35,6 +36,12 @@ public final class Rights {
   private final Set<User.Privilege> privileges = EnumSet.noneOf(User.Privilege.class);
 
   public Rights(User user, Map<String, User> users, Namespace namespace) {
+    this(user, users, namespace, Map.of());
+  }
+
+  /** {@code temporaryOwners}, by table ID, are known only to the session of those tables. */
+  public Rights(User user, Map<String, User> users, Namespace namespace, Map<Long, User> temporaryOwners) {
+    this.temporaryOwners = temporaryOwners;
     this.user = user;
     this.users = users;
     this.namespace = namespace;
@@ -46,6 +53,11 @@ public final class Rights {
 
   public static Rights ofAdministrators(Map<String, User> users, Namespace namespace) {
     return new Rights(ADMINISTRATORS, users, namespace);
+  }
+
+  /** Returns the rights of {@code role} in the same state and session. */
+  public Rights withUser(User role) {
+    return new Rights(role, users, namespace, temporaryOwners);
   }
 
   private List<User> collectRoles(boolean needsInheritance) {
@@ -80,7 +92,7 @@ public final class Rights {
   /** Returns the rights of another role, or throws UNDEFINED_OBJECT. */
   public Rights resolveRole(String name) {
     return name.equals(AccessControl.ADMINISTRATORS)
-        ? ofAdministrators(users, namespace)
+        ? withUser(ADMINISTRATORS)
         : resolveUser(name);
   }
 
@@ -89,8 +101,8 @@ public final class Rights {
     User role = users.get(name);
     if (role == null) {
       throw SqlException.of(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist", name);
-    }
-    return new Rights(role, users, namespace);
+ }
+ return withUser(role);
   }
 
   public Rights resolveOwner(Securable object) {
@@ -104,7 +116,7 @@ public final class Rights {
       throw SqlException.of(SqlState.INVALID_PARAMETER_VALUE, "role \"%s\" does not exist", name);
     }
     checkMembership(name);
-    return new Rights(role, users, namespace);
+ return withUser(role);
   }
 
   /** Returns the owner of the objects that this role creates. */
@@ -168,9 +180,17 @@ public final class Rights {
   }
 
   public boolean isOwner(Securable object) {
-    return object.isTemporary()
-        ? hasPrivilege(Securable.DATABASE, ObjectPrivilege.TEMPORARY)
-        : inheritsRole(namespace.access().getAccess(object).owner());
+    if (!object.isTemporary()) {
+      return inheritsRole(namespace.access().getAccess(object).owner());
+    }
+    User owner = temporaryOwners.get(object.key());
+    return hasPrivilege(Securable.DATABASE, ObjectPrivilege.TEMPORARY)
+        && (owner == null || isAdministrator() || inheritedRoles.stream().anyMatch(owner::hasSameIdentity));
+  }
+
+  /** Returns the name of the role that created a temporary table of this session. */
+  public String getTemporaryOwnerName(Securable table) {
+    return temporaryOwners.getOrDefault(table.key(), user).name();
   }
 
   public boolean hasPrivilege(Securable object, ObjectPrivilege privilege) {
@@ -178,9 +198,6 @@ public final class Rights {
   }
 
   public boolean hasPermission(Securable object, Permission permission) {
-    if (object.isTemporary()) {
-      return isOwner(object);
-    }
     boolean isImplied =
         switch (permission.privilege()) {
           case SELECT, TEMPORARY -> hasPrivilege(User.Privilege.READ);
@@ -188,8 +205,10 @@ public final class Rights {
           case USAGE -> !privileges.isEmpty();
           default -> isAdministrator();
         };
-    return isImplied
-        || hasGrant(
+    if (object.isTemporary()) {
+      return isImplied || isOwner(object);
+    }
+    return isImplied || hasGrant(
             namespace.access().getAccess(object),
             grant -> grant.permission().includesPermission(permission));
   }

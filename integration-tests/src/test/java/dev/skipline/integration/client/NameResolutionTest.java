@@ -1,5 +1,18 @@
 package dev.skipline.integration.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import com.google.common.collect.Lists;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import dev.skipline.cli.client.ConnectionUrl;
+import dev.skipline.cli.load.LoadRequest;
+import dev.skipline.cli.load.LoadClient;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.TestCluster.readRows;
@@ -90,6 +103,7 @@ class NameResolutionTest {
           "ALTER SCHEMA vault RENAME TO renamed",
           "DROP SCHEMA vault CASCADE");
 
+  @TempDir Path directory;
   private TestCluster cluster;
   private Connection admin;
 
@@ -107,7 +121,7 @@ class NameResolutionTest {
     admin.close();
     cluster.executeSql(
         """
-        DROP SCHEMA IF EXISTS vault, vault_next, vault_old CASCADE; DROP OWNED BY intruder CASCADE;
+        DROP SCHEMA IF EXISTS vault, vault_old CASCADE; DROP OWNED BY intruder CASCADE;
         DROP USER intruder; DROP TABLE IF EXISTS guarded_first
         """);
   }
@@ -236,9 +250,9 @@ class NameResolutionTest {
       quoteCharacter = '`',
       textBlock =
           """
-          CREATE TABLE public."vault_next.t" (id int)              | CREATE SCHEMA vault_next
-          CREATE VIEW public."vault_next.v" AS SELECT 1 AS id      | CREATE SCHEMA vault_next
-          ALTER TABLE plain RENAME TO "vault_next.t"; ALTER TABLE "vault_next.t" SET SCHEMA public | CREATE SCHEMA vault_next
+          CREATE TABLE public."$.t" (id int)              | CREATE SCHEMA $
+          CREATE VIEW public."$.v" AS SELECT 1 AS id      | CREATE SCHEMA $
+          ALTER TABLE plain RENAME TO "$.t"; ALTER TABLE "$.t" SET SCHEMA public | CREATE SCHEMA $
           CREATE VIEW report AS TABLE plain                        | ALTER TABLE plain RENAME TO old; CREATE TABLE plain (id int, other int)
           CREATE VIEW report AS TABLE shown                        | DROP VIEW shown; CREATE VIEW shown AS SELECT 2 AS id
           CREATE OR REPLACE VIEW shown AS SELECT 3 AS id           | ALTER VIEW shown RENAME TO old; CREATE VIEW shown AS SELECT 2 AS id
@@ -264,15 +278,186 @@ class NameResolutionTest {
       executeSql(
           admin,
           """
-          DROP SCHEMA IF EXISTS vault, vault_next, vault_old CASCADE; CREATE SCHEMA vault;
+          DROP SCHEMA IF EXISTS vault, vault_old CASCADE; CREATE SCHEMA vault;
           CREATE TABLE plain (id int, other int); CREATE VIEW shown AS SELECT 1 AS id
           """);
+      // The name of a dropped schema stays reserved.
+      String unusedName = "vault_" + Long.toHexString(System.nanoTime());
       try (Connection session = cluster.connect()) {
-        executeSql(session, "BEGIN; SET search_path = vault; " + prefix + definition);
-        executeSql(admin, concurrentChange);
+        executeSql(session, "BEGIN; SET search_path = vault; " + prefix + definition.replace("$", unusedName));
+        executeSql(admin, concurrentChange.replace("$", unusedName));
         assertFails(session, "COMMIT", "40001");
+      } finally {
+        executeSql(admin, "DROP SCHEMA IF EXISTS " + unusedName + " CASCADE");
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE plain RENAME TO first",
+        "ALTER TABLE plain RENAME TO first; CREATE TABLE plain (id int, other int)",
+        "ALTER TABLE plain RENAME id TO number; ALTER TABLE plain RENAME other TO id; ALTER TABLE plain RENAME TO first",
+        "ALTER SCHEMA vault RENAME TO vault_old; CREATE SCHEMA vault; ALTER TABLE vault_old.plain RENAME TO first"
+      })
+  void loadKeepsItsTableAndColumns(String concurrentChange) throws Exception {
+    for (String separator : List.of("SET skipline.load_id = 'first'", "SAVEPOINT s")) {
+      executeSql(
+          admin,
+          "DROP SCHEMA IF EXISTS vault, vault_old CASCADE; CREATE SCHEMA vault; CREATE TABLE plain (id int, other int)");
+      try (Connection session = cluster.connect()) {
+        executeSql(session, "BEGIN; SET search_path = vault; " + separator);
+        executeSql(session, "INSERT INTO plain (id) VALUES (1)");
+        executeSql(admin, concurrentChange);
+        executeSql(session, separator);
+        copyIn(session, "plain FROM STDIN (FORMAT csv, HEADER MATCH)", "id,other\n2,\n");
+        copyIn(session, "vault.plain (id) FROM STDIN", "3\n");
+        executeSql(session, "INSERT INTO plain (id) VALUES (4); COMMIT");
+      }
+      executeSql(admin, "SET search_path = vault, vault_old");
+      assertThat(queryRows(admin, "SELECT sum(a), count(b) FROM first t (a, b)")).containsExactly("10|0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM plain",
+        "DELETE FROM vault.plain",
+        "TRUNCATE plain",
+        "ALTER TABLE plain RENAME TO second"
+      })
+  void otherUseOfALoadsNameFailsAfterASwap(String sql) throws Exception {
+    executeSql(admin, "CREATE TABLE plain (id int)");
+    try (Connection session = cluster.connect()) {
+      executeSql(session, "BEGIN; SET search_path = vault; INSERT INTO plain VALUES (1)");
+      executeSql(admin, "ALTER TABLE plain RENAME TO first; CREATE TABLE plain (id int)");
+      assertFails(session, sql, "40001");
+    }
+  }
+
+  @Test
+  void transactionFollowsItsOwnSwap() throws Exception {
+    executeSql(
+        admin,
+        """
+        CREATE TABLE plain (id int); INSERT INTO plain VALUES (1); ALTER TABLE plain RENAME TO first;
+        CREATE TABLE plain (id int); INSERT INTO plain VALUES (2)
+        """);
+    assertThat(queryRows(admin, "SELECT * FROM first, plain")).containsExactly("1|2");
+  }
+
+  @Test
+  void shardsCommitAfterColumnsHaveChanged() throws Exception {
+    executeSql(admin, "CREATE TABLE plain (id int)");
+    try (Connection first = cluster.connect();
+        Connection second = cluster.connect();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Connection> shards = List.of(first, second);
+      for (Connection shard : shards) {
+        executeSql(shard, "BEGIN; SET skipline.load_id = 'first'");
+        int index = shards.indexOf(shard);
+        copyIn(shard, "vault.plain FROM STDIN (SHARD '" + index + "/2')", index + "\n");
+      }
+      executeSql(admin, "ALTER TABLE plain RENAME id TO number; ALTER TABLE plain ADD other int; ALTER TABLE plain RENAME TO first");
+      for (Future<Connection> outcome : threads.invokeAll(Lists.transform(shards, NameResolutionTest::prepareShardCommit))) {
+        outcome.get();
+      }
+    }
+    assertThat(queryRows(admin, "SELECT count(number) FROM first")).containsExactly("2");
+  }
+
+  private static Callable<Connection> prepareShardCommit(Connection shard) {
+    return () -> {
+      copyIn(shard, "vault.plain FROM STDIN (AWAIT_SHARDS)", "");
+      executeSql(shard, "COMMIT");
+      return shard;
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadClientKeepsItsTableAcrossFilesAndAttempts(boolean isRetried) throws Exception {
+    executeSql(admin, "CREATE TABLE plain (id int)");
+    AtomicBoolean isSwapped = new AtomicBoolean();
+    List<LoadRequest.InputFile> files = new ArrayList<>();
+    for (int index = 1; index <= 3; index++) {
+      files.add(LoadRequest.InputFile.of(Files.writeString(directory.resolve(index + ".csv"), "id\n" + index + "\n")));
+    }
+    LoadClient.Listener swapper =
+        new LoadClient.Listener() {
+          @Override
+          public void addSentBytes(long byteCount) {
+            if (!isSwapped.getAndSet(true)) {
+              // A new column fails the second COPY with a retryable error.
+              assertThatCode(() ->
+                      executeSql(
+                          admin,
+                          (isRetried ? "ALTER TABLE plain ADD other int; " : "")
+                              + "ALTER TABLE plain RENAME TO first; CREATE TABLE plain (id int)"))
+                  .doesNotThrowAnyException();
+            }
+          }
+        };
+    new LoadClient(List.of(ConnectionUrl.parse(cluster.getUrl())), Map.of(), Map.of(), swapper)
+        .loadFiles(new LoadRequest("vault.plain", "first", List.of(), files, 1, 0, 1));
+    assertThat(queryRows(admin, "SELECT sum(id), (SELECT count(*) FROM plain) FROM first")).containsExactly("6|0");
+  }
+
+  @Test
+  void temporaryTableBelongsToItsCreator() throws Exception {
+    executeSql(admin, "CREATE TEMP TABLE outer_table AS SELECT 1 AS id; CREATE INDEX outer_index ON outer_table (id)");
+    executeSql(admin, "SET ROLE intruder");
+    for (String sql :
+        List.of(
+            "TABLE outer_table",
+            "INSERT INTO outer_table VALUES (2)",
+            "DELETE FROM outer_table",
+            "TRUNCATE outer_table",
+            "ALTER TABLE outer_table ADD other int",
+            "DROP INDEX outer_index",
+            "DROP TABLE outer_table")) {
+      assertFails(admin, sql, "42501");
+    }
+    executeSql(admin, "CREATE TEMP TABLE inner_table AS SELECT 2 AS id; INSERT INTO inner_table VALUES (3)");
+    assertThat(queryRows(admin, "SELECT has_table_privilege('outer_table', 'SELECT'), sum(id) FROM inner_table")).containsExactly("f|5");
+    executeSql(admin, "RESET ROLE");
+    assertThat(queryRows(admin, "SELECT tableowner, id FROM pg_tables, inner_table WHERE tablename = 'inner_table' AND id = 2")).containsExactly("intruder|2");
+  }
+
+  @Test
+  void viewReadsASystemTableAsItsOwner() throws Exception {
+    executeSql(
+        admin,
+        """
+        CREATE TABLE plain AS SELECT 1 AS id; CREATE TABLE classified AS SELECT 1 AS id;
+        CREATE VIEW report AS SELECT table_name FROM system.loads WHERE md5(table_name) = md5('vault.plain');
+        GRANT SELECT ON report TO intruder
+        """);
+    try (Connection intruder = connectAsIntruder()) {
+      assertThat(queryRows(intruder, "SELECT * FROM vault.report WHERE 1 / (length(table_name) - 16) = 0")).containsExactly("vault.plain");
+      executeSql(intruder, "CREATE VIEW public.guarded_loads AS SELECT * FROM system.loads");
+      assertFails(intruder, "TABLE public.guarded_loads", "42501");
+    }
+  }
+
+  @Test
+  void systemTablesOmitUncommittedChanges() throws Exception {
+    executeSql(admin, "CREATE TABLE plain AS SELECT 1 AS id; CREATE TABLE dropped AS SELECT 1 AS id");
+    String sql =
+        """
+        SELECT * FROM (SELECT table_name, 'load' FROM system.loads UNION ALL SELECT table_name, 'part' FROM system.parts
+          UNION ALL SELECT table_name, cause FROM system.removals) t
+        WHERE table_name IN ('vault.dropped', 'vault.added') ORDER BY 1, 2
+        """;
+    List<String> expected = queryRows(admin, sql);
+    executeSql(admin, "BEGIN; DROP TABLE dropped; CREATE TABLE added AS TABLE plain; TABLE added");
+    assertThat(queryRows(admin, sql)).isEqualTo(expected).contains("vault.dropped|load");
+  }
+
+  private static void copyIn(Connection connection, String clauses, String input) throws SQLException, IOException {
+    connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + clauses, new StringReader(input));
   }
 
   private Connection connectAsIntruder() throws Exception {

@@ -1,5 +1,7 @@
 package dev.skipline.planner.binder;
 
+import java.util.function.Function;
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
@@ -16,8 +18,8 @@ public sealed interface NamedRelation {
   /** Returns the name with its schema. */
   RelationName name();
 
-  /** A table whose rows the broker computes when an operator reads it. */
-  record Computed(RelationName name, List<Column> columns, Supplier<Batch> rows)
+  /** A table whose rows the broker computes, for a reader's rights, when an operator reads it. */
+  record Computed(RelationName name, List<Column> columns, Function<Rights, Batch> rows)
       implements NamedRelation {}
 
   record Stored(RelationName name, Table table) implements NamedRelation {}

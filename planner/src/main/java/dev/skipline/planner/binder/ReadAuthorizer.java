@@ -17,8 +17,11 @@ record ReadAuthorizer(BindContext context, Rights reader) {
   /** Returns the relation with its unreadable columns denied, or throws if it has no other. */
   Relation bindReadable(NamedRelation relation) {
     Securable object = findObject(relation);
+    if (object == null && context.checksPrivileges() && hasHiddenRows(relation)) {
+      context.markHiddenRead();
+    }
     if (object == null || !context.checksPrivileges()) {
-      return RelationBinder.bindRelation(relation, context);
+      return RelationBinder.bindRelation(relation, reader, context);
     }
     if (relation instanceof NamedRelation.StoredView view) {
       checkViewIsCurrent(view);
@@ -26,7 +29,7 @@ record ReadAuthorizer(BindContext context, Rights reader) {
     if (exposesHiddenData(relation, object)) {
       context.markHiddenRead();
     }
-    Relation bound = RelationBinder.bindRelation(relation, context);
+    Relation bound = RelationBinder.bindRelation(relation, reader, context);
     if (reader.hasPrivilege(object, ObjectPrivilege.SELECT)) {
       return bound;
     }
@@ -52,6 +55,14 @@ record ReadAuthorizer(BindContext context, Rights reader) {
       case NamedRelation.MaterializedView view ->
           Securable.ofProjection(view.table().schema(), view.rollup());
     };
+  }
+
+  /** Whether a computed table may have rows for the owner of a view, but not for the session. */
+  private boolean hasHiddenRows(NamedRelation computed) {
+    Rights session = context.environment.getRights();
+    return "system".equals(computed.name().schema())
+        && context.view != null
+        && (reader.isAdministrator() ? !session.isAdministrator() : !session.inheritsRole(reader.getUser().name()));
   }
 
   /** Whether the plan or its figures could show more than the session's role may select. */

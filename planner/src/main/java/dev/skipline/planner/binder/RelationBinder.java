@@ -29,14 +29,14 @@ final class RelationBinder {
   }
 
   /** Checks no privilege on {@code relation} itself. */
-  static Relation bindRelation(NamedRelation relation, BindContext context) {
+  static Relation bindRelation(NamedRelation relation, Rights reader, BindContext context) {
     RelationName qualifier = relation.name();
     return switch (relation) {
       case NamedRelation.Computed(RelationName name, var columns, var rows) -> {
         List<ColumnReference> outputs =
             context.plans.allocateColumns(Lists.transform(columns, Column::toReference));
         yield Relation.of(
-            context.plans.createSource(name.toString(), rows, outputs),
+            context.plans.createSource(name.toString(), () -> rows.apply(reader), outputs),
             qualifier,
             Lists.transform(columns, Column::name));
       }

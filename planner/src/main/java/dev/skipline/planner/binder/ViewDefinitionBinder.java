@@ -114,7 +114,7 @@ public final class ViewDefinitionBinder implements ViewScope {
     context.environment.getRights().checkSchemaUsage(name.schema());
     NamedRelation relation = RelationBinder.resolveName(name, context);
     context.syntax.addResolution(name, relation.name().toString());
-    Relation bound = RelationBinder.bindRelation(relation, context);
+    Relation bound = RelationBinder.bindRelation(relation, context.environment.getRights(), context);
     SourceBuilder source =
         sourcesByOffset.computeIfAbsent(
             ViewBinder.findOffset(text, name),

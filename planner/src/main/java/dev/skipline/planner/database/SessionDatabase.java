@@ -1,5 +1,7 @@
 package dev.skipline.planner.database;
 
+import java.util.Map;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Table;
@@ -48,6 +50,11 @@ public interface SessionDatabase extends Database {
   void rollBackStagedChanges(int stagedCount);
 
   void dropTemporaryTables();
+
+  /** Returns the roles that created the temporary tables, by table ID. */
+  default Map<Long, User> getTemporaryOwners() {
+    return Map.of();
+  }
 
   /**
    * Begins an atomic load.

@@ -1,5 +1,6 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
@@ -20,6 +21,14 @@ public interface Snapshot extends AutoCloseable {
 
   /** Returns the tables by stored name. */
   Map<String, Table> getTables();
+
+  default @Nullable TableSchema findTable(long tableId) {
+    return getTables().values().stream()
+        .map(Table::schema)
+        .filter(table -> table.id() == tableId)
+        .findFirst()
+        .orElse(null);
+  }
 
   default Namespace getNamespace() {
     return Namespace.INITIAL;
