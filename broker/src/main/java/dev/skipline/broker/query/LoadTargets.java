@@ -27,6 +27,12 @@ public final class LoadTargets {
   record Key(RelationName name, List<String> searchPath) {}
 
   private final Map<Key, TableSchema> tables = new HashMap<>();
+  private final Predicate<Long> hasPendingLoad;
+
+  /** {@code hasPendingLoad} tests whether the load of a table ID takes further inputs. */
+  public LoadTargets(Predicate<Long> hasPendingLoad) {
+    this.hasPendingLoad = hasPendingLoad;
+  }
 
   public boolean isEmpty() {
     return tables.isEmpty();
@@ -63,6 +69,10 @@ public final class LoadTargets {
                 Column.findById(original.columns(), column.id()) instanceof Column former
                     ? column.withName(former.name())
                     : column));
+    if (!renamed.columns().equals(current.columns()) && !hasPendingLoad.test(current.id())) {
+      // A new load would match the header of its input with the new names.
+      throw createConflictError(key);
+    }
     return columnNames.stream().allMatch(name -> Column.findByName(renamed.columns(), name) != null)
         ? renamed
         : current;
@@ -79,7 +89,7 @@ public final class LoadTargets {
   private static SqlException createConflictError(Key key) {
     return SqlException.of(
         SqlState.SERIALIZATION_FAILURE,
-        "table \"%s\" was renamed, hidden or dropped after this transaction began to add rows to it; repeat the transaction",
+        "table \"%s\" or a column of it was renamed or dropped after this transaction began to add rows to it; repeat the transaction",
         key.name);
   }
 
@@ -95,8 +105,8 @@ public final class LoadTargets {
                 && table.schema().id() == original.id());
   }
 
-  /** Forgets the tables whose IDs fail {@code isRetained}. */
-  public void retainTables(Predicate<Long> isRetained) {
-    tables.values().removeIf(table -> !isRetained.test(table.id()));
+  /** Call after a rollback, which may have undone the DDL that gave a name its meaning. */
+  public void releaseEndedLoads() {
+    tables.values().removeIf(table -> !hasPendingLoad.test(table.id()));
   }
 }

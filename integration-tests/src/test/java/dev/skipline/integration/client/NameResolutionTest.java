@@ -302,6 +302,7 @@ class NameResolutionTest {
         "ALTER SCHEMA vault RENAME TO vault_old; CREATE SCHEMA vault; ALTER TABLE vault_old.plain RENAME TO first"
       })
   void loadKeepsItsTableAndColumns(String concurrentChange) throws Exception {
+    // SAVEPOINT ends a load without an ID, so the later rows form another.
     for (String separator : List.of("SET skipline.load_id = 'first'", "SAVEPOINT s")) {
       executeSql(
           admin,
@@ -311,6 +312,10 @@ class NameResolutionTest {
         executeSql(session, "INSERT INTO plain (id) VALUES (1)");
         executeSql(admin, concurrentChange);
         executeSql(session, separator);
+        if (separator.startsWith("SAVEPOINT") && concurrentChange.contains("RENAME id")) {
+          assertFails(session, "INSERT INTO plain (id) VALUES (2)", "40001");
+          continue;
+        }
         copyIn(session, "plain FROM STDIN (FORMAT csv, HEADER MATCH)", "id,other\n2,\n");
         copyIn(session, "vault.plain (id) FROM STDIN", "3\n");
         executeSql(session, "INSERT INTO plain (id) VALUES (4); COMMIT");
