@@ -77,6 +77,11 @@ final class PendingChanges {
         && database.getStagedCount() == 0;
   }
 
+  /** Whether the table has a pending load. */
+  boolean hasLoad(long tableId) {
+    return loadsByTable.containsKey(tableId);
+  }
+
   boolean hasLoads() {
     return !loadsByTable.isEmpty();
   }

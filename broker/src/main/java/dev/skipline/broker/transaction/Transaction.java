@@ -1,5 +1,7 @@
 package dev.skipline.broker.transaction;
 
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.broker.query.LoadTargets;
 import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.SettingValues;
@@ -76,6 +78,7 @@ public final class Transaction {
   private final PendingChanges changes;
   private boolean hasMetadataChange;
   private final Set<RelationName> insertTargets = new HashSet<>();
+  private final LoadTargets loadTargets;
 
   /** The settings of the latest COPY or INSERT since the last load ended; null without one. */
   private @Nullable LoadSettings attemptedLoad;
@@ -97,6 +100,7 @@ public final class Transaction {
   public Transaction(Settings defaults, SessionCursors cursors, SessionDatabase database) {
     this.database = database;
     changes = new PendingChanges(database);
+    loadTargets = new LoadTargets(changes::hasLoad);
     this.cursors = cursors;
     this.defaults = defaults;
     committed = new SettingState(defaults, defaults, LoadRetryGuard.EMPTY, LoadRetryGuard.EMPTY);
@@ -261,6 +265,15 @@ public final class Transaction {
   public void stageChanges(QueryContext context) {
     changes.stageDefinition(context);
     stageLoads(_ -> true, context);
+    if (!loadTargets.isEmpty()) {
+      try (Snapshot staged = database.openCachedSnapshot()) {
+        loadTargets.releaseUnchangedNames(staged);
+      }
+    }
+  }
+
+  public LoadTargets getLoadTargets() {
+    return loadTargets;
   }
 
   /**
@@ -370,9 +383,10 @@ public final class Transaction {
    * Returns the load to which the next COPY or INSERT adds its input, beginning it if necessary.
    *
    * @param columns the columns that the input fills
+   * @param statementSettings those that were authorized; {@code set_config} may have changed others
    */
-  public TableLoad joinLoad(TableSchema table, List<Column> columns) {
-    LoadSettings loadSettings = LoadSettings.of(getSettings());
+  public TableLoad joinLoad(TableSchema table, List<Column> columns, Settings statementSettings) {
+    LoadSettings loadSettings = LoadSettings.of(statementSettings);
     settings.effectiveGuard.checkLoad(loadSettings);
     return changes.joinLoad(table, columns, loadSettings);
   }
@@ -506,6 +520,7 @@ public final class Transaction {
   private void discardChanges(PendingChanges.Mark mark) {
     insertTargets.clear();
     List<LoadSettings> attempts = new ArrayList<>(changes.rollBackChanges(mark));
+    loadTargets.releaseEndedLoads();
     List<LoadSettings> kept = changes.listLoadSettings();
     if (attemptedLoad != null) {
       // A kept load continues after the failure of a statement with its settings.

@@ -1,0 +1,18 @@
+# V3: a rename divided or failed a running load
+
+**Found by** models, as testers. A swap of tables during `skipline load` put the earlier files into the old table and the others into the new one, with exit status 0.
+A rename of the table failed the load with `42P01`, and one of a column failed `AWAIT_SHARDS` with `40001`.
+
+**Cause.** A load is one COPY per file, and each resolved the table's name again. So did each connection and each retry, which could repeat a committed load in the new table.
+
+**Fix.** `LoadTargets` keeps the table of each name that a transaction has loaded. A later COPY or INSERT continues with that table and the former names of its columns. Another statement that
+uses the name, once it denotes something else, fails with `40001`. The transaction's own DDL releases the names, since its loads are then staged and conflict with a rename.
+`AWAIT_SHARDS` has no rows, and compares no columns. The `load` command asks for `table_id` once, and gives all connections and attempts the COPY option `TABLE_ID`.
+
+**Not chosen.** `40001` for every rename contradicts the manual, and the command's retry would fail on the old name. Without the option, nothing ties two connections or attempts to one table:
+a table's OID derives from its name.
+
+**Tests.** `NameResolutionTest.loadKeepsItsTableAndColumns`, `otherUseOfALoadsNameFailsAfterASwap`, `shardsCommitAfterColumnsHaveChanged` and `loadClientKeepsItsTableAcrossFilesAndAttempts`. The cases are
+`rename_splits_load_across_tables`, `load_split_by_table_rename`, `multi_file_load_fails_on_table_rename` and `sharded_load_fails_on_column_rename`.
+
+**Cost.** One more query on each connection that opens before the first has the ID. Before `finalize-upgrade`, each connection resolves the name itself.
