@@ -106,21 +106,36 @@ public record ResolvedNames(List<Binding> bindings, @Nullable Set<Long> droppedI
   /** Applies {@code command}, or throws if it fails its precondition. */
   static void applyChange(StateEditor editor, CatalogCommand.ChangeSchema command) {
     ResolvedNames names = command.names();
-    if (names != null) {
-      names.bindings.forEach(binding -> binding.checkUnchanged(editor.previous));
+    try {
+      new SchemaEditor(editor).applyChange(command.change());
+    } catch (SqlException rejection) {
+      // A repetition of the transaction would not overcome a missing privilege.
+      if (names != null && rejection.getState() != SqlState.INSUFFICIENT_PRIVILEGE) {
+        names.checkBindings(editor.previous);
+      }
+      throw rejection;
     }
-    new SchemaEditor(editor).applyChange(command.change());
-    Set<Long> allowedIds = names == null ? null : names.droppedIds;
-    if (allowedIds != null) {
-      collectDroppedRelations(editor)
-          .forEach((id, name) -> {
-            if (!allowedIds.contains(id)) {
-              throw SqlException.of(
-                  SqlState.SERIALIZATION_FAILURE,
-                  "the statement would also drop relation \"%s\", which was created or changed after it began",
-                  name);
-            }
-          });
+    if (names != null) {
+      names.checkBindings(editor.previous);
+      names.checkDroppedRelations(editor);
+    }
+  }
+
+  private void checkBindings(CatalogState state) {
+    bindings.forEach(binding -> binding.checkUnchanged(state));
+  }
+
+  private void checkDroppedRelations(StateEditor editor) {
+    if (droppedIds == null) {
+      return;
+    }
+    for (Map.Entry<Long, String> dropped : collectDroppedRelations(editor).entrySet()) {
+      if (!droppedIds.contains(dropped.getKey())) {
+        throw SqlException.of(
+            SqlState.SERIALIZATION_FAILURE,
+            "the statement would also drop relation \"%s\", which was created or changed after it began",
+            dropped.getValue());
+      }
     }
   }
 }
