@@ -1,7 +1,7 @@
 package dev.skipline.broker;
 
-import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.SessionCatalog;
+import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;

@@ -1,6 +1,5 @@
 package dev.skipline.broker;
 
-import dev.skipline.planner.database.Snapshot;
 import com.google.common.base.Ascii;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.NodeMetrics;
@@ -24,6 +23,7 @@ import dev.skipline.core.schema.User;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.ingest.rewrite.Retention;
+import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.storage.part.BucketLayout;
 import dev.skipline.storage.part.Part;
@@ -178,9 +178,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
           name,
           columns,
           (snapshot, _) ->
-              Cancellation.awaitBlockingRead(
-                      () -> rows.apply(getState(snapshot)),
-                      Stream::close)
+              Cancellation.awaitBlockingRead(() -> rows.apply(getState(snapshot)), Stream::close)
                   .map(this::boxRow)
                   .toList());
     }

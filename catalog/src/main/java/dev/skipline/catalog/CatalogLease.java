@@ -1,8 +1,8 @@
 package dev.skipline.catalog;
 
-import java.util.function.Supplier;
 import dev.skipline.catalog.state.CatalogState;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** A catalog state whose files are not deleted until the lease is closed. */
 public final class CatalogLease implements AutoCloseable {

@@ -1,8 +1,5 @@
 package dev.skipline.catalog;
 
-import dev.skipline.core.schema.User;
-import dev.skipline.catalog.state.ResolvedNames;
-import dev.skipline.catalog.state.NameCollector;
 import static dev.skipline.catalog.state.TransactionRules.countRows;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,13 +8,16 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CommitSplitter;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.NameCollector;
 import dev.skipline.catalog.state.Removal;
+import dev.skipline.catalog.state.ResolvedNames;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -234,7 +234,8 @@ public final class SessionCatalog implements Catalog {
     changeSchema(new CatalogCommand.ChangeSchema(change), authorizations);
   }
 
-  public void changeSchema(CatalogCommand.ChangeSchema command, List<Authorization> authorizations) {
+  public void changeSchema(
+      CatalogCommand.ChangeSchema command, List<Authorization> authorizations) {
     if (!isStaging() && !hasTemporaryTables() && !createsTemporaryTable(command.change())) {
       submitDefinition(command, authorizations);
       return;
@@ -289,7 +290,10 @@ public final class SessionCatalog implements Catalog {
       // Some of them may concern permanent tables.
       stageChanges(
           requireNonNullElse(stagingVersion, before.loadVersion()),
-          () -> changes.forEach(each -> changeSchema(new CatalogCommand.ChangeSchema(each, command.names()), authorizations)));
+          () ->
+              changes.forEach(each ->
+                  changeSchema(
+                      new CatalogCommand.ChangeSchema(each, command.names()), authorizations)));
     } else {
       checkRemovalsCommitted(change);
       long loadVersion = requireNonNullElse(stagingVersion, before.loadVersion());
@@ -302,7 +306,8 @@ public final class SessionCatalog implements Catalog {
               isTemporary,
               timeMillis));
       if (createsTemporaryTable(change)) {
-        recordTemporaryOwner(authorizations.getFirst().checkRights(before.users(), before.namespace()).getUser());
+        recordTemporaryOwner(
+            authorizations.getFirst().checkRights(before.users(), before.namespace()).getUser());
       }
     }
   }

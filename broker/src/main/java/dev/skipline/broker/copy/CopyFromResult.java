@@ -1,18 +1,17 @@
 package dev.skipline.broker.copy;
 
-import com.google.common.primitives.Longs;
-import dev.skipline.core.error.SqlState;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.formats.InputOptions;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
 import dev.skipline.broker.definition.TableDefinitions;
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.broker.transaction.Transaction;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.formats.InputOptions;
 import dev.skipline.ingest.coordinator.OverwriteOptions;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlStatement;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A COPY FROM STDIN that awaits its data. */
 public final class CopyFromResult implements StatementResult.CopyIn {
@@ -49,7 +49,11 @@ public final class CopyFromResult implements StatementResult.CopyIn {
     statement.releaseSnapshot();
     options.putIfAbsent("timezone", statement.getSettings().getTimeZone().getId());
     boolean hasRows = !InputOptions.removeBoolean(new HashMap<>(options), "await_shards");
-    load = transaction.joinLoad(table, columns.isEmpty() && hasRows ? table.columns() : columns, statement.getSettings());
+    load =
+        transaction.joinLoad(
+            table,
+            columns.isEmpty() && hasRows ? table.columns() : columns,
+            statement.getSettings());
     load.prepareInput(options, statement.getContext());
   }
 

@@ -42,7 +42,8 @@ public record InsertExecutor(
   /** Returns the function that binds the rows of {@code insert} with the types of their columns. */
   public static Function<BindContext, BoundQuery> createBinder(
       SqlStatement.Insert insert, QueryProcessor processor) {
-    List<Column> targets = listTargets(insert, processor.getLoadTarget(insert.table(), insert.columnNames(), null));
+    List<Column> targets =
+        listTargets(insert, processor.getLoadTarget(insert.table(), insert.columnNames(), null));
     return pass ->
         AssignmentBinder.bindRows(insert.query(), targets, !insert.columnNames().isEmpty(), pass);
   }

@@ -15,7 +15,8 @@ record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTa
 
   @Override
   public boolean checksRequirements() {
-    return statement.action() instanceof SqlStatement.DropLoad || changesDefinition(statement.action());
+    return statement.action() instanceof SqlStatement.DropLoad
+        || changesDefinition(statement.action());
   }
 
   @Override

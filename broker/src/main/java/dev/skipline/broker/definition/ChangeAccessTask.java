@@ -50,7 +50,7 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
   }
 
   /** The catalog checks grant options, admin options and owners. */
-@Override
+  @Override
   public boolean checksRequirements() {
     return true;
   }
@@ -69,7 +69,8 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
                   .map(name ->
                       bindGrant(
                           requireNonNull(
-                              new RelationFinder(context).findRelation(name, null, false, _ -> null)),
+                              new RelationFinder(context)
+                                  .findRelation(name, null, false, _ -> null)),
                           clause,
                           context));
           case AccessStatement.GrantInSchemas(var names, var clause) -> {
@@ -120,7 +121,8 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
                           .findRelation(
                               set.name(),
                               set.kind() == RelationKind.TABLE ? null : set.kind(),
-                              set.ifExists(), _ -> null))
+                              set.ifExists(),
+                              _ -> null))
                   .map(relation ->
                       new AccessChange.SetOwner(
                           getObject(relation), context.resolveRoleName(set.owner())));

@@ -1,8 +1,8 @@
 package dev.skipline.broker.definition;
 
-import dev.skipline.core.access.Requirement;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.query.QueryProcessor;
+import dev.skipline.core.access.Requirement;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
@@ -29,7 +29,8 @@ record CreateIndexTask(SqlStatement.CreateIndex statement) implements Definition
 
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
-    TableSchema table = new RelationFinder(context).getTable(statement.table(), Requirement::ofOwnership);
+    TableSchema table =
+        new RelationFinder(context).getTable(statement.table(), Requirement::ofOwnership);
     RelationName tableName = RelationName.ofStoredName(table.name(), context.getNamespace());
     String name =
         statement.name() != null

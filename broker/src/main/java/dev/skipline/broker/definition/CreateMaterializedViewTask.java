@@ -1,9 +1,9 @@
 package dev.skipline.broker.definition;
 
 import static java.util.Objects.requireNonNull;
-import dev.skipline.storage.part.Table;
-import dev.skipline.core.access.Securable;
+
 import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -12,7 +12,6 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.aggregate.StoredStates;
 import dev.skipline.planner.binder.RollupBinder;
 import dev.skipline.sql.RelationName;
-import dev.skipline.sql.SqlParser;
 import dev.skipline.sql.SqlStatement;
 
 /** CREATE MATERIALIZED VIEW. */
@@ -40,7 +39,8 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
     SchemaChange.CreateProjection change =
         RollupBinder.bindDefinition(statement, name.getStoredName(), context.processor());
 
-    TableSchema table = requireNonNull(context.processor().getSnapshot().findTable(change.tableId()));
+    TableSchema table =
+        requireNonNull(context.processor().getSnapshot().findTable(change.tableId()));
     context.checkRequirement(Requirement.ofOwnership(Securable.ofTable(table)));
     if (name.isTemporary() || table.isTemporary()) {
       throw new SqlException(

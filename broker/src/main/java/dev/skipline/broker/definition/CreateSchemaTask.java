@@ -1,9 +1,9 @@
 package dev.skipline.broker.definition;
 
-import dev.skipline.core.access.ObjectPrivilege;
-import dev.skipline.core.access.Securable;
-import dev.skipline.core.access.Requirement;
 import dev.skipline.core.access.AccessChange;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;

@@ -1,11 +1,10 @@
 package dev.skipline.broker.definition;
 
-import java.util.Set;
-import dev.skipline.core.access.Securable;
-import dev.skipline.core.access.Requirement;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.broker.query.QueryProcessor;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Namespace;
@@ -14,13 +13,15 @@ import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.sql.RoleName;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The snapshot, user and database of a {@link DefinitionTask}.
  *
  * @param requirements those that the task has checked so far, which its commit checks again
  */
-record DefinitionContext(QueryProcessor processor, SessionDatabase database, Set<Requirement> requirements) {
+record DefinitionContext(
+    QueryProcessor processor, SessionDatabase database, Set<Requirement> requirements) {
   /** Throws unless the role meets {@code requirement}. */
   void checkRequirement(Requirement requirement) {
     processor.getRights().checkRequirement(requirement);

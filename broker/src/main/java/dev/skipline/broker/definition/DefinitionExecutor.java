@@ -1,17 +1,16 @@
 package dev.skipline.broker.definition;
 
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.broker.transaction.DefinitionKind;
-import dev.skipline.core.access.Requirement;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.sql.AccessStatement;
 import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.SqlStatement;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

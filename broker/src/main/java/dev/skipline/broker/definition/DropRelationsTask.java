@@ -1,9 +1,9 @@
 package dev.skipline.broker.definition;
 
-import dev.skipline.core.access.Securable;
-import dev.skipline.core.access.Requirement;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.pgcatalog.CatalogRelation;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -35,7 +35,12 @@ record DropRelationsTask(SqlStatement.DropRelations statement) implements Defini
     Set<String> viewNames = new LinkedHashSet<>();
     for (RelationName name : statement.names()) {
       CatalogRelation relation =
-          new RelationFinder(context).findRelation(name, statement.kind(), statement.ifExists(), found -> getRequirement(found, context));
+          new RelationFinder(context)
+              .findRelation(
+                  name,
+                  statement.kind(),
+                  statement.ifExists(),
+                  found -> getRequirement(found, context));
       if (relation == null) {
         continue;
       }

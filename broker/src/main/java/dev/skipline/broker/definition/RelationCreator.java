@@ -1,11 +1,11 @@
 package dev.skipline.broker.definition;
 
-import dev.skipline.catalog.state.ResolvedNames;
-import dev.skipline.core.access.ObjectPrivilege;
-import dev.skipline.core.access.Securable;
-import dev.skipline.core.access.Requirement;
 import dev.skipline.broker.pgcatalog.CatalogRelation;
 import dev.skipline.broker.transaction.Transaction;
+import dev.skipline.catalog.state.ResolvedNames;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
@@ -57,7 +57,8 @@ record RelationCreator(DefinitionContext context) {
       return resolved;
     }
     context.getNamespace().checkSchema(schemaName);
-    context.checkRequirement(Requirement.of(Securable.ofSchema(schemaName), ObjectPrivilege.CREATE));
+    context.checkRequirement(
+        Requirement.of(Securable.ofSchema(schemaName), ObjectPrivilege.CREATE));
     RelationFinder.checkUserSchema(schemaName);
     if (name.name().startsWith("pg_")) {
       throw SqlException.of(

@@ -1,18 +1,18 @@
 package dev.skipline.broker.definition;
 
-import java.util.function.Function;
-import dev.skipline.core.access.Securable;
-import dev.skipline.core.access.Requirement;
-import dev.skipline.core.schema.TableSchema;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.pgcatalog.CatalogRelation;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Namespace;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the name of an existing relation that a statement changes, and authorizes that. */
@@ -35,7 +35,9 @@ record RelationFinder(DefinitionContext context) {
         .checkLoadTarget(
             name,
             relation == null ? name : relation.getFullName(),
-            relation != null && relation.kind() == RelationKind.TABLE ? relation.getTableSchema() : null);
+            relation != null && relation.kind() == RelationKind.TABLE
+                ? relation.getTableSchema()
+                : null);
     if (relation == null) {
       if (ifExists) {
         return null;
@@ -77,7 +79,10 @@ record RelationFinder(DefinitionContext context) {
       RelationName name, boolean ifExists, Function<Securable, Requirement> getRequirement) {
     CatalogRelation relation =
         findRelation(
-            name, RelationKind.TABLE, ifExists, found -> getRequirement.apply(found.getSecurable()));
+            name,
+            RelationKind.TABLE,
+            ifExists,
+            found -> getRequirement.apply(found.getSecurable()));
     return relation == null ? null : relation.getTableSchema();
   }
 

@@ -1,9 +1,9 @@
 package dev.skipline.broker.definition;
 
-import dev.skipline.core.access.ObjectPrivilege;
-import dev.skipline.core.access.Securable;
-import dev.skipline.core.access.Requirement;
 import dev.skipline.core.access.AccessChange;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;

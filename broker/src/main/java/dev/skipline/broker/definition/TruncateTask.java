@@ -1,10 +1,10 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.access.ObjectPrivilege;
 import dev.skipline.core.access.Requirement;
-import dev.skipline.core.schema.TableSchema;
-import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlStatement;
 import java.util.LinkedHashSet;

@@ -229,7 +229,8 @@ public final class CatalogObjects {
 
   ObjectAccess getAccess(CatalogRelation relation) {
     if (relation.getFullName().isTemporary()) {
-      return ObjectAccess.createDefault(Securable.Kind.RELATION, rights.getTemporaryOwnerName(relation.getSecurable()));
+      return ObjectAccess.createDefault(
+          Securable.Kind.RELATION, rights.getTemporaryOwnerName(relation.getSecurable()));
     }
     return relation.isComputed()
         ? AccessControl.SYSTEM_RELATION

@@ -1,10 +1,9 @@
 package dev.skipline.broker.pgcatalog;
 
-import java.util.function.BiFunction;
-import dev.skipline.core.access.Rights;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
@@ -15,6 +14,7 @@ import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlParser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,7 +69,8 @@ public record ComputedTable(
         schema,
         name,
         columns,
-        (session, _) -> source
+        (session, _) ->
+            source
                 .apply(session)
                 .map(row ->
                     PlanExpressions.concatenate(

@@ -23,7 +23,6 @@ import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.sql.RelationName;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package dev.skipline.broker.query;
 
-import dev.skipline.storage.part.Table;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.sql.RelationName;
+import dev.skipline.storage.part.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

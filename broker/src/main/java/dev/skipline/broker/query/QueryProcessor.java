@@ -1,7 +1,5 @@
 package dev.skipline.broker.query;
 
-import dev.skipline.core.type.DataType;
-import dev.skipline.catalog.state.ResolvedNames;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.CatalogFunctions;
@@ -13,6 +11,7 @@ import dev.skipline.broker.pgcatalog.UtilityFunctions;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.catalog.state.ResolvedNames;
 import dev.skipline.core.access.Rights;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -27,6 +26,7 @@ import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.View;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.operator.RowCollector;
@@ -226,7 +226,10 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       NamedRelation relation = findInSchema(candidate);
       if (relation != null) {
         recordTable(relation);
-        checkLoadTarget(name, candidate, relation instanceof NamedRelation.Stored stored ? stored.table().schema() : null);
+        checkLoadTarget(
+            name,
+            candidate,
+            relation instanceof NamedRelation.Stored stored ? stored.table().schema() : null);
         return relation;
       }
     }
@@ -238,7 +241,8 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
    * Throws if {@code name}, which now denotes {@code fullName} and {@code table}, has denoted
    * another table in a load of this transaction.
    */
-  public void checkLoadTarget(RelationName name, RelationName fullName, @Nullable TableSchema table) {
+  public void checkLoadTarget(
+      RelationName name, RelationName fullName, @Nullable TableSchema table) {
     LoadTargets targets = environment.getLoadTargets();
     if (!targets.isEmpty()) {
       targets.checkTable(createTargetKey(name), table);
@@ -251,7 +255,11 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
         name,
         name.schema() != null
             ? List.of()
-            : statement.getSettings().getSearchPath().resolveSchemas(getUser().name(), _ -> true).schemas());
+            : statement
+                .getSettings()
+                .getSearchPath()
+                .resolveSchemas(getUser().name(), _ -> true)
+                .schemas());
   }
 
   /**
@@ -259,8 +267,10 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
    *
    * @param tableId if not null, it selects the table instead of {@code name}
    */
-  public TableSchema getLoadTarget(RelationName name, List<String> columnNames, @Nullable Long tableId) {
-    TableSchema table = environment.getLoadTargets().findTable(createTargetKey(name), columnNames, snapshot);
+  public TableSchema getLoadTarget(
+      RelationName name, List<String> columnNames, @Nullable Long tableId) {
+    TableSchema table =
+        environment.getLoadTargets().findTable(createTargetKey(name), columnNames, snapshot);
     if (tableId != null && (table == null || table.id() != tableId)) {
       table = snapshot.findTable(tableId);
       if (table == null) {
@@ -280,7 +290,9 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     environment.getLoadTargets().addTable(createTargetKey(name), table);
     environment
         .getLoadTargets()
-        .addTable(createTargetKey(RelationName.ofStoredName(table.name(), snapshot.getNamespace())), table);
+        .addTable(
+            createTargetKey(RelationName.ofStoredName(table.name(), snapshot.getNamespace())),
+            table);
   }
 
   private void recordTable(NamedRelation relation) {
@@ -326,7 +338,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     }
     Table table = snapshot.getTables().get(name.getStoredName());
     return table != null ? new NamedRelation.Stored(name, table) : findProjection(name);
- }
+  }
 
   private ViewText parseView(View view) {
     getMemory().reserveBytes(ParsedStatement.estimateBytes(view.queryText()));
@@ -407,7 +419,8 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
 
   private @Nullable BrokerFunction createFunction(String name) {
     if (name.equals("table_id")) {
-      return BrokerFunction.of(DataType.BIGINT, arguments -> findTableId(arguments.getText(0)), DataType.TEXT);
+      return BrokerFunction.of(
+          DataType.BIGINT, arguments -> findTableId(arguments.getText(0)), DataType.TEXT);
     }
     BrokerFunction function =
         environment.findSessionFunction(name, statement, searchPath, statementTime);

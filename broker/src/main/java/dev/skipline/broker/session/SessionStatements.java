@@ -1,7 +1,7 @@
 package dev.skipline.broker.session;
 
-import dev.skipline.broker.query.LoadTargets;
 import dev.skipline.broker.pgcatalog.ComputedTable;
+import dev.skipline.broker.query.LoadTargets;
 import dev.skipline.broker.query.QueryEnvironment;
 import dev.skipline.broker.querylog.QueryRecord;
 import dev.skipline.broker.settings.Settings;

@@ -211,7 +211,11 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
 
   private Rights resolveRights(Snapshot latest) {
     Rights login =
-        new Rights(owner.resolveUser(latest.getUsers()), latest.getUsers(), latest.getNamespace(), getDatabase().getTemporaryOwners());
+        new Rights(
+            owner.resolveUser(latest.getUsers()),
+            latest.getUsers(),
+            latest.getNamespace(),
+            getDatabase().getTemporaryOwners());
     return selectRole(login, settings);
   }
 

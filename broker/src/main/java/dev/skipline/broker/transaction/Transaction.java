@@ -1,6 +1,5 @@
 package dev.skipline.broker.transaction;
 
-import dev.skipline.planner.database.Snapshot;
 import dev.skipline.broker.query.LoadTargets;
 import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.broker.settings.Setting;
@@ -15,6 +14,7 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
+import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;

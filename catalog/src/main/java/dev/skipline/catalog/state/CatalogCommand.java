@@ -63,7 +63,8 @@ public sealed interface CatalogCommand
 
   /** {@code names} needs {@link ResolvedNames#FEATURE_LEVEL}. */
   @Tag(3)
-  record ChangeSchema(SchemaChange change, @Nullable ResolvedNames names) implements CatalogCommand {
+  record ChangeSchema(SchemaChange change, @Nullable ResolvedNames names)
+      implements CatalogCommand {
     public ChangeSchema(SchemaChange change) {
       this(change, null);
     }

@@ -51,7 +51,7 @@ final class DropSchemasEditor {
     editor.namespace =
         editor.namespace.copyWith(copy -> {
           change.names().forEach(copy.schemas::remove);
- change.names().forEach(copy.schemaIds::remove);
+          change.names().forEach(copy.schemaIds::remove);
           change.names().forEach(copy.schemaComments::remove);
           copy.droppedSchemas
               .subList(0, Math.max(0, copy.droppedSchemas.size() - RECENT_SCHEMA_COUNT))

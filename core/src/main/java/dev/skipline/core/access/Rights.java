@@ -40,7 +40,8 @@ public final class Rights {
   }
 
   /** {@code temporaryOwners}, by table ID, are known only to the session of those tables. */
-  public Rights(User user, Map<String, User> users, Namespace namespace, Map<Long, User> temporaryOwners) {
+  public Rights(
+      User user, Map<String, User> users, Namespace namespace, Map<Long, User> temporaryOwners) {
     this.temporaryOwners = temporaryOwners;
     this.user = user;
     this.users = users;
@@ -91,9 +92,7 @@ public final class Rights {
 
   /** Returns the rights of another role, or throws UNDEFINED_OBJECT. */
   public Rights resolveRole(String name) {
-    return name.equals(AccessControl.ADMINISTRATORS)
-        ? withUser(ADMINISTRATORS)
-        : resolveUser(name);
+    return name.equals(AccessControl.ADMINISTRATORS) ? withUser(ADMINISTRATORS) : resolveUser(name);
   }
 
   /** Like {@link #resolveRole}, for a stored role. */
@@ -101,8 +100,8 @@ public final class Rights {
     User role = users.get(name);
     if (role == null) {
       throw SqlException.of(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist", name);
- }
- return withUser(role);
+    }
+    return withUser(role);
   }
 
   public Rights resolveOwner(Securable object) {
@@ -116,7 +115,7 @@ public final class Rights {
       throw SqlException.of(SqlState.INVALID_PARAMETER_VALUE, "role \"%s\" does not exist", name);
     }
     checkMembership(name);
- return withUser(role);
+    return withUser(role);
   }
 
   /** Returns the owner of the objects that this role creates. */
@@ -185,7 +184,9 @@ public final class Rights {
     }
     User owner = temporaryOwners.get(object.key());
     return hasPrivilege(Securable.DATABASE, ObjectPrivilege.TEMPORARY)
-        && (owner == null || isAdministrator() || inheritedRoles.stream().anyMatch(owner::hasSameIdentity));
+        && (owner == null
+            || isAdministrator()
+            || inheritedRoles.stream().anyMatch(owner::hasSameIdentity));
   }
 
   /** Returns the name of the role that created a temporary table of this session. */
@@ -208,7 +209,8 @@ public final class Rights {
     if (object.isTemporary()) {
       return isImplied || isOwner(object);
     }
-    return isImplied || hasGrant(
+    return isImplied
+        || hasGrant(
             namespace.access().getAccess(object),
             grant -> grant.permission().includesPermission(permission));
   }

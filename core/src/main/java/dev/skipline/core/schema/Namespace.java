@@ -1,6 +1,5 @@
 package dev.skipline.core.schema;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableSortedMap;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The schemas, views, comments, owners and grants of a cluster.
@@ -64,7 +64,9 @@ public record Namespace(
           List.of(),
           Map.of(),
           Map.of(PUBLIC_SCHEMA, "standard public schema"),
-          Map.of(), AccessControl.INITIAL, null);
+          Map.of(),
+          AccessControl.INITIAL,
+          null);
 
   public Namespace {
     schemas = ImmutableSortedSet.copyOf(schemas);
@@ -73,7 +75,8 @@ public record Namespace(
     schemaComments = ImmutableSortedMap.copyOf(schemaComments);
     relationComments = ImmutableSortedMap.copyOf(relationComments);
     access = requireNonNullElse(access, AccessControl.INITIAL);
-    schemaIds = schemaIds == null || schemaIds.isEmpty() ? null : ImmutableSortedMap.copyOf(schemaIds);
+    schemaIds =
+        schemaIds == null || schemaIds.isEmpty() ? null : ImmutableSortedMap.copyOf(schemaIds);
   }
 
   /**
@@ -145,17 +148,21 @@ public record Namespace(
         copy.droppedSchemas,
         copy.views,
         copy.schemaComments,
-        copy.relationComments, access, copy.schemaIds);
+        copy.relationComments,
+        access,
+        copy.schemaIds);
   }
 
   public Namespace withAccess(AccessControl changed) {
-    return new Namespace(schemas, droppedSchemas, views, schemaComments, relationComments, changed, schemaIds);
+    return new Namespace(
+        schemas, droppedSchemas, views, schemaComments, relationComments, changed, schemaIds);
   }
 
   /** Mutable copies of the components. */
   public final class Copy {
     public final Set<String> schemas = new HashSet<>(schemas());
-    public final Map<String, Long> schemaIds = new HashMap<>(requireNonNullElse(schemaIds(), Map.of()));
+    public final Map<String, Long> schemaIds =
+        new HashMap<>(requireNonNullElse(schemaIds(), Map.of()));
     public final List<String> droppedSchemas = new ArrayList<>(droppedSchemas());
     public final Map<String, View> views = new HashMap<>(views());
     public final Map<String, String> schemaComments = new HashMap<>(schemaComments());

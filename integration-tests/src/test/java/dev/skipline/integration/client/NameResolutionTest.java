@@ -1,28 +1,22 @@
 package dev.skipline.integration.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import com.google.common.collect.Lists;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import dev.skipline.cli.client.ConnectionUrl;
-import dev.skipline.cli.load.LoadRequest;
-import dev.skipline.cli.load.LoadClient;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.TestCluster.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
+import dev.skipline.cli.client.ConnectionUrl;
+import dev.skipline.cli.load.LoadClient;
+import dev.skipline.cli.load.LoadRequest;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -31,9 +25,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,7 +113,8 @@ class NameResolutionTest {
     admin = cluster.connect();
     executeSql(
         admin,
-        "CREATE USER intruder PASSWORD 'secret'; CREATE SCHEMA vault; GRANT USAGE ON SCHEMA vault TO PUBLIC; SET search_path = vault; " + INTRUDER_GRANTS);
+        "CREATE USER intruder PASSWORD 'secret'; CREATE SCHEMA vault; GRANT USAGE ON SCHEMA vault TO PUBLIC; SET search_path = vault; "
+            + INTRUDER_GRANTS);
   }
 
   @AfterEach
@@ -284,7 +285,9 @@ class NameResolutionTest {
       // The name of a dropped schema stays reserved.
       String unusedName = "vault_" + Long.toHexString(System.nanoTime());
       try (Connection session = cluster.connect()) {
-        executeSql(session, "BEGIN; SET search_path = vault; " + prefix + definition.replace("$", unusedName));
+        executeSql(
+            session,
+            "BEGIN; SET search_path = vault; " + prefix + definition.replace("$", unusedName));
         executeSql(admin, concurrentChange.replace("$", unusedName));
         assertFails(session, "COMMIT", "40001");
       } finally {
@@ -321,7 +324,8 @@ class NameResolutionTest {
         executeSql(session, "INSERT INTO plain (id) VALUES (4); COMMIT");
       }
       executeSql(admin, "SET search_path = vault, vault_old");
-      assertThat(queryRows(admin, "SELECT sum(a), count(b) FROM first t (a, b)")).containsExactly("10|0");
+      assertThat(queryRows(admin, "SELECT sum(a), count(b) FROM first t (a, b)"))
+          .containsExactly("10|0");
     }
   }
 
@@ -365,8 +369,11 @@ class NameResolutionTest {
         int index = shards.indexOf(shard);
         copyIn(shard, "vault.plain FROM STDIN (SHARD '" + index + "/2')", index + "\n");
       }
-      executeSql(admin, "ALTER TABLE plain RENAME id TO number; ALTER TABLE plain ADD other int; ALTER TABLE plain RENAME TO first");
-      for (Future<Connection> outcome : threads.invokeAll(Lists.transform(shards, NameResolutionTest::prepareShardCommit))) {
+      executeSql(
+          admin,
+          "ALTER TABLE plain RENAME id TO number; ALTER TABLE plain ADD other int; ALTER TABLE plain RENAME TO first");
+      for (Future<Connection> outcome :
+          threads.invokeAll(Lists.transform(shards, NameResolutionTest::prepareShardCommit))) {
         outcome.get();
       }
     }
@@ -388,7 +395,9 @@ class NameResolutionTest {
     AtomicBoolean isSwapped = new AtomicBoolean();
     List<LoadRequest.InputFile> files = new ArrayList<>();
     for (int index = 1; index <= 3; index++) {
-      files.add(LoadRequest.InputFile.of(Files.writeString(directory.resolve(index + ".csv"), "id\n" + index + "\n")));
+      files.add(
+          LoadRequest.InputFile.of(
+              Files.writeString(directory.resolve(index + ".csv"), "id\n" + index + "\n")));
     }
     LoadClient.Listener swapper =
         new LoadClient.Listener() {
@@ -407,12 +416,15 @@ class NameResolutionTest {
         };
     new LoadClient(List.of(ConnectionUrl.parse(cluster.getUrl())), Map.of(), Map.of(), swapper)
         .loadFiles(new LoadRequest("vault.plain", "first", List.of(), files, 1, 0, 1));
-    assertThat(queryRows(admin, "SELECT sum(id), (SELECT count(*) FROM plain) FROM first")).containsExactly("6|0");
+    assertThat(queryRows(admin, "SELECT sum(id), (SELECT count(*) FROM plain) FROM first"))
+        .containsExactly("6|0");
   }
 
   @Test
   void temporaryTableBelongsToItsCreator() throws Exception {
-    executeSql(admin, "CREATE TEMP TABLE outer_table AS SELECT 1 AS id; CREATE INDEX outer_index ON outer_table (id)");
+    executeSql(
+        admin,
+        "CREATE TEMP TABLE outer_table AS SELECT 1 AS id; CREATE INDEX outer_index ON outer_table (id)");
     executeSql(admin, "SET ROLE intruder");
     for (String sql :
         List.of(
@@ -425,10 +437,20 @@ class NameResolutionTest {
             "DROP TABLE outer_table")) {
       assertFails(admin, sql, "42501");
     }
-    executeSql(admin, "CREATE TEMP TABLE inner_table AS SELECT 2 AS id; INSERT INTO inner_table VALUES (3)");
-    assertThat(queryRows(admin, "SELECT has_table_privilege('outer_table', 'SELECT'), sum(id) FROM inner_table")).containsExactly("f|5");
+    executeSql(
+        admin,
+        "CREATE TEMP TABLE inner_table AS SELECT 2 AS id; INSERT INTO inner_table VALUES (3)");
+    assertThat(
+            queryRows(
+                admin,
+                "SELECT has_table_privilege('outer_table', 'SELECT'), sum(id) FROM inner_table"))
+        .containsExactly("f|5");
     executeSql(admin, "RESET ROLE");
-    assertThat(queryRows(admin, "SELECT tableowner, id FROM pg_tables, inner_table WHERE tablename = 'inner_table' AND id = 2")).containsExactly("intruder|2");
+    assertThat(
+            queryRows(
+                admin,
+                "SELECT tableowner, id FROM pg_tables, inner_table WHERE tablename = 'inner_table' AND id = 2"))
+        .containsExactly("intruder|2");
   }
 
   @Test
@@ -441,7 +463,10 @@ class NameResolutionTest {
         GRANT SELECT ON report TO intruder
         """);
     try (Connection intruder = connectAsIntruder()) {
-      assertThat(queryRows(intruder, "SELECT * FROM vault.report WHERE 1 / (length(table_name) - 16) = 0")).containsExactly("vault.plain");
+      assertThat(
+              queryRows(
+                  intruder, "SELECT * FROM vault.report WHERE 1 / (length(table_name) - 16) = 0"))
+          .containsExactly("vault.plain");
       executeSql(intruder, "CREATE VIEW public.guarded_loads AS SELECT * FROM system.loads");
       assertFails(intruder, "TABLE public.guarded_loads", "42501");
     }
@@ -449,7 +474,8 @@ class NameResolutionTest {
 
   @Test
   void systemTablesOmitUncommittedChanges() throws Exception {
-    executeSql(admin, "CREATE TABLE plain AS SELECT 1 AS id; CREATE TABLE dropped AS SELECT 1 AS id");
+    executeSql(
+        admin, "CREATE TABLE plain AS SELECT 1 AS id; CREATE TABLE dropped AS SELECT 1 AS id");
     String sql =
         """
         SELECT * FROM (SELECT table_name, 'load' FROM system.loads UNION ALL SELECT table_name, 'part' FROM system.parts
@@ -461,8 +487,12 @@ class NameResolutionTest {
     assertThat(queryRows(admin, sql)).isEqualTo(expected).contains("vault.dropped|load");
   }
 
-  private static void copyIn(Connection connection, String clauses, String input) throws SQLException, IOException {
-    connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + clauses, new StringReader(input));
+  private static void copyIn(Connection connection, String clauses, String input)
+      throws SQLException, IOException {
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY " + clauses, new StringReader(input));
   }
 
   private Connection connectAsIntruder() throws Exception {

@@ -1,6 +1,5 @@
 package dev.skipline.planner.binder;
 
-import java.util.function.Function;
 import dev.skipline.core.access.Rights;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Namespace;
@@ -11,7 +10,7 @@ import dev.skipline.sql.RelationName;
 import dev.skipline.sql.ViewText;
 import dev.skipline.storage.part.Table;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** What a name in a FROM clause denotes, unless that is a CTE. */
 public sealed interface NamedRelation {

@@ -62,7 +62,9 @@ record ReadAuthorizer(BindContext context, Rights reader) {
     Rights session = context.environment.getRights();
     return "system".equals(computed.name().schema())
         && context.view != null
-        && (reader.isAdministrator() ? !session.isAdministrator() : !session.inheritsRole(reader.getUser().name()));
+        && (reader.isAdministrator()
+            ? !session.isAdministrator()
+            : !session.inheritsRole(reader.getUser().name()));
   }
 
   /** Whether the plan or its figures could show more than the session's role may select. */

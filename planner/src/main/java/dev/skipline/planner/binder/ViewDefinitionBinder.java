@@ -114,7 +114,8 @@ public final class ViewDefinitionBinder implements ViewScope {
     context.environment.getRights().checkSchemaUsage(name.schema());
     NamedRelation relation = RelationBinder.resolveName(name, context);
     context.syntax.addResolution(name, relation.name().toString());
-    Relation bound = RelationBinder.bindRelation(relation, context.environment.getRights(), context);
+    Relation bound =
+        RelationBinder.bindRelation(relation, context.environment.getRights(), context);
     SourceBuilder source =
         sourcesByOffset.computeIfAbsent(
             ViewBinder.findOffset(text, name),

@@ -1,8 +1,8 @@
 package dev.skipline.planner.database;
 
-import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.join.LookupTable;
 import dev.skipline.core.schema.Namespace;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
