@@ -18,8 +18,8 @@ final class CommitRequirements {
   /** Returns {@code authorizations}, each with DELETE on the table if the commit removes rows. */
   static List<Authorization> addRequirements(
       List<Authorization> authorizations, Commit commit, CatalogState state) {
-    if (state.featureLevel() < AccessControl.FEATURE_LEVEL
-        || !(state.findTable(commit.tableId()) instanceof Table table)
+    Table table = state.findTable(commit.tableId());
+    if (state.featureLevel() < AccessControl.FEATURE_LEVEL || table == null
         || !removesRows(commit, state)) {
       return authorizations;
     }

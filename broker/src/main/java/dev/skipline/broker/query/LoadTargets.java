@@ -1,5 +1,6 @@
 package dev.skipline.broker.query;
 
+import static java.util.Objects.requireNonNullElse;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -52,11 +53,8 @@ public final class LoadTargets {
     if (original == null) {
       return null;
     }
-    Table table = snapshot.getTables().get(original.name());
-    TableSchema current =
-        table != null && table.schema().id() == original.id()
-            ? table.schema()
-            : snapshot.findTable(original.id());
+    TableSchema unmoved = findUnderSameName(original, snapshot);
+    TableSchema current = unmoved != null ? unmoved : snapshot.findTable(original.id());
     if (current == null) {
       throw createConflictError(key);
     }
@@ -66,9 +64,7 @@ public final class LoadTargets {
     TableSchema renamed =
         current.copyWith(copy ->
             copy.columns.replaceAll(column ->
-                Column.findById(original.columns(), column.id()) instanceof Column former
-                    ? column.withName(former.name())
-                    : column));
+                column.withName(requireNonNullElse(Column.findById(original.columns(), column.id()), column).name())));
     if (!renamed.columns().equals(current.columns()) && !hasPendingLoad.test(current.id())) {
       // A new load would match the header of its input with the new names.
       throw createConflictError(key);
@@ -98,11 +94,12 @@ public final class LoadTargets {
    * snapshot}. Their loads must be staged, and thus conflict with any later rename.
    */
   public void releaseUnchangedNames(Snapshot snapshot) {
-    tables
-        .values()
-        .removeIf(original ->
-            snapshot.getTables().get(original.name()) instanceof Table table
-                && table.schema().id() == original.id());
+    tables.values().removeIf(original -> findUnderSameName(original, snapshot) != null);
+  }
+
+  private static @Nullable TableSchema findUnderSameName(TableSchema original, Snapshot snapshot) {
+    Table table = snapshot.getTables().get(original.name());
+    return table != null && table.schema().id() == original.id() ? table.schema() : null;
   }
 
   /** Call after a rollback, which may have undone the DDL that gave a name its meaning. */

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import java.util.Optional;
 import com.google.common.base.Ascii;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
@@ -52,7 +53,7 @@ public record ResolvedNames(List<Binding> bindings, @Nullable Set<Long> droppedI
                     ? findRelationKey(state, name)
                     : findColumnId(state, name, columnName);
             case SCHEMA -> state.namespace().findSchemaId(name);
-            case ROLE -> state.users().get(name) instanceof User role ? (Long) role.id() : null;
+            case ROLE -> Optional.ofNullable(state.users().get(name)).map(User::id).orElse(null);
           };
       return new Binding(kind, name, columnName, id);
     }
@@ -70,14 +71,16 @@ public record ResolvedNames(List<Binding> bindings, @Nullable Set<Long> droppedI
   }
 
   private static @Nullable Long findRelationKey(CatalogState state, String name) {
-    if (state.tables().get(name) instanceof Table table) {
+    Table table = state.tables().get(name);
+    if (table != null) {
       return table.schema().id();
     }
-    if (state.namespace().views().get(name) instanceof View view) {
+    View view = state.namespace().views().get(name);
+    if (view != null) {
       return view.id();
     }
     return state.tables().values().stream()
-        .flatMap(table -> table.schema().projections().stream())
+        .flatMap(owner -> owner.schema().projections().stream())
         .filter(projection -> projection.name().equals(name))
         .map(Namespace::getCommentKey)
         .findFirst()
