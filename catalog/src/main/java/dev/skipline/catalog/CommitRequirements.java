@@ -19,7 +19,8 @@ final class CommitRequirements {
   static List<Authorization> addRequirements(
       List<Authorization> authorizations, Commit commit, CatalogState state) {
     Table table = state.findTable(commit.tableId());
-    if (state.featureLevel() < AccessControl.FEATURE_LEVEL || table == null
+    if (state.featureLevel() < AccessControl.FEATURE_LEVEL
+        || table == null
         || !removesRows(commit, state)) {
       return authorizations;
     }

@@ -1,6 +1,7 @@
 package dev.skipline.broker.query;
 
 import static java.util.Objects.requireNonNullElse;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -64,7 +65,9 @@ public final class LoadTargets {
     TableSchema renamed =
         current.copyWith(copy ->
             copy.columns.replaceAll(column ->
-                column.withName(requireNonNullElse(Column.findById(original.columns(), column.id()), column).name())));
+                column.withName(
+                    requireNonNullElse(Column.findById(original.columns(), column.id()), column)
+                        .name())));
     if (!renamed.columns().equals(current.columns()) && !hasPendingLoad.test(current.id())) {
       // A new load would match the header of its input with the new names.
       throw createConflictError(key);

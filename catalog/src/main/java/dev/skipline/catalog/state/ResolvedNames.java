@@ -1,6 +1,5 @@
 package dev.skipline.catalog.state;
 
-import java.util.Optional;
 import com.google.common.base.Ascii;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
@@ -13,6 +12,7 @@ import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
