@@ -8,13 +8,16 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CommitSplitter;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.NameCollector;
 import dev.skipline.catalog.state.Removal;
+import dev.skipline.catalog.state.ResolvedNames;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +54,7 @@ public final class SessionCatalog implements Catalog {
   // Guarded by this.
   private final List<TransactionStep> steps = new ArrayList<>();
   private final Map<Long, Copy> copiesByTable = new HashMap<>();
+  private final Map<Long, User> temporaryOwners = new HashMap<>();
   private TemporaryTables temporaryTables = TemporaryTables.EMPTY;
   private @Nullable View view;
 
@@ -171,10 +175,12 @@ public final class SessionCatalog implements Catalog {
     return addSteps(client.leaseCachedState());
   }
 
-  private CatalogLease addSteps(CatalogLease lease) {
+  private synchronized CatalogLease addSteps(CatalogLease lease) {
     try {
       // A lease also keeps the files of later states.
-      return new CatalogLease(getCachedState(), lease::close);
+      CatalogState base = client.getCachedState();
+      TemporaryTables committed = temporaryTables;
+      return new CatalogLease(applySteps(base), () -> committed.addToState(base), lease::close);
     } catch (RuntimeException failure) {
       lease.close();
       throw failure;
@@ -217,14 +223,25 @@ public final class SessionCatalog implements Catalog {
     return state;
   }
 
+  /** Returns the command that applies {@code change} to the objects that {@code snapshot} has. */
+  public static CatalogCommand.ChangeSchema bindChange(SchemaChange change, CatalogState snapshot) {
+    DefinitionLimits.checkChange(snapshot, change);
+    return new CatalogCommand.ChangeSchema(change, NameCollector.collectNames(change, snapshot));
+  }
+
   @Override
   public void changeSchema(SchemaChange change, List<Authorization> authorizations) {
-    if (!isStaging() && !hasTemporaryTables() && !createsTemporaryTable(change)) {
-      client.changeSchema(change, authorizations);
+    changeSchema(new CatalogCommand.ChangeSchema(change), authorizations);
+  }
+
+  public void changeSchema(
+      CatalogCommand.ChangeSchema command, List<Authorization> authorizations) {
+    if (!isStaging() && !hasTemporaryTables() && !createsTemporaryTable(command.change())) {
+      submitDefinition(command, authorizations);
       return;
     }
     try {
-      applyDefinition(change, authorizations);
+      applyDefinition(command, authorizations);
     } catch (SqlException rejection) {
       // The statement's snapshot had the table, so another transaction has dropped it.
       throw isStaging() && rejection.getState() == SqlState.UNDEFINED_TABLE
@@ -233,10 +250,32 @@ public final class SessionCatalog implements Catalog {
     }
   }
 
-  private void applyDefinition(SchemaChange change, List<Authorization> authorizations) {
+  /** Until an upgrade is finalized only the broker can check names, on the latest state. */
+  private void submitDefinition(
+      CatalogCommand.ChangeSchema command, List<Authorization> authorizations) {
+    if (command.names() == null || supportsResolvedNames()) {
+      client.changeSchema(command, authorizations);
+      return;
+    }
+    try (CatalogLease lease = client.readState()) {
+      var _ =
+          TransactionRules.applyStep(
+              lease.getState(),
+              CatalogClient.authorizeCommand(command, authorizations),
+              System.currentTimeMillis());
+    }
+    client.changeSchema(command.change(), authorizations);
+  }
+
+  private boolean supportsResolvedNames() {
+    return client.getCachedState().featureLevel() >= ResolvedNames.FEATURE_LEVEL;
+  }
+
+  private void applyDefinition(
+      CatalogCommand.ChangeSchema command, List<Authorization> authorizations) {
+    SchemaChange change = command.change();
     CatalogState before = getCachedState();
     DefinitionLimits.checkChange(before, change);
-    CatalogCommand command = new CatalogCommand.ChangeSchema(change);
     long timeMillis = System.currentTimeMillis();
     TransactionRules.StepResult trial =
         TransactionRules.applyStep(
@@ -246,12 +285,15 @@ public final class SessionCatalog implements Catalog {
             || TransactionStep.listChangedTables(before, trial.state()).stream()
                 .anyMatch(TableSchema::isTemporary);
     if (!isStaging() && !isTemporary) {
-      client.changeSchema(change, authorizations);
+      submitDefinition(command, authorizations);
     } else if (isTemporary && change instanceof SchemaChange.ChangeAll(var changes)) {
       // Some of them may concern permanent tables.
       stageChanges(
           requireNonNullElse(stagingVersion, before.loadVersion()),
-          () -> changes.forEach(each -> changeSchema(each, authorizations)));
+          () ->
+              changes.forEach(each ->
+                  changeSchema(
+                      new CatalogCommand.ChangeSchema(each, command.names()), authorizations)));
     } else {
       checkRemovalsCommitted(change);
       long loadVersion = requireNonNullElse(stagingVersion, before.loadVersion());
@@ -263,7 +305,20 @@ public final class SessionCatalog implements Catalog {
               authorizations,
               isTemporary,
               timeMillis));
+      if (createsTemporaryTable(change)) {
+        recordTemporaryOwner(
+            authorizations.getFirst().checkRights(before.users(), before.namespace()).getUser());
+      }
     }
+  }
+
+  private synchronized void recordTemporaryOwner(User owner) {
+    temporaryOwners.put(getLastCreatedTable().id(), owner);
+  }
+
+  /** Returns the roles that created the temporary tables, by table ID. */
+  public synchronized Map<Long, User> getTemporaryOwners() {
+    return Map.copyOf(temporaryOwners);
   }
 
   private synchronized boolean hasTemporaryTables() {
@@ -333,7 +388,9 @@ public final class SessionCatalog implements Catalog {
   }
 
   @Override
-  public long commitWrite(Commit commit, List<Authorization> authorizations) {
+  public long commitWrite(Commit commit, List<Authorization> statementAuthorizations) {
+    List<Authorization> authorizations =
+        CommitRequirements.addRequirements(statementAuthorizations, commit, getCachedState());
     if (!stagesChanges(commit.tableId())) {
       return client.commitWrite(commit, authorizations);
     }
@@ -402,7 +459,7 @@ public final class SessionCatalog implements Catalog {
       List<CatalogCommand> pieces =
           step.command() instanceof Commit commit
               ? CommitSplitter.splitCommit(confirmReplicas.apply(commit), writeIds.size())
-              : List.of(step.command());
+              : List.of(supportsResolvedNames() ? step.command() : removeNames(step.command()));
       pieces.subList(0, pieces.size() - 1).forEach(client::prepareWrite);
       commands.addAll(step.listCommands(pieces.getLast()));
     }
@@ -416,6 +473,15 @@ public final class SessionCatalog implements Catalog {
     return loadVersion;
   }
 
+  private static CatalogCommand removeNames(CatalogCommand command) {
+    return switch (command) {
+      case CatalogCommand.ChangeSchema named -> new CatalogCommand.ChangeSchema(named.change());
+      case CatalogCommand.WithReservedIds(long firstId, int firstProjectionId, var inner) ->
+          new CatalogCommand.WithReservedIds(firstId, firstProjectionId, removeNames(inner));
+      default -> command;
+    };
+  }
+
   private synchronized List<TransactionStep> listPermanentSteps() {
     return steps.stream().filter(step -> !step.isTemporary()).toList();
   }
@@ -426,6 +492,7 @@ public final class SessionCatalog implements Catalog {
     steps.clear();
     copiesByTable.clear();
     temporaryTables = remainingTables;
+    temporaryOwners.keySet().retainAll(remainingTables.loads().keySet());
     view = null;
     writeIds.forEach(this::abortWrite);
   }

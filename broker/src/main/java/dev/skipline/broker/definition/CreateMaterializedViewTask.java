@@ -1,5 +1,9 @@
 package dev.skipline.broker.definition;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.access.Requirement;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -8,7 +12,6 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.aggregate.StoredStates;
 import dev.skipline.planner.binder.RollupBinder;
 import dev.skipline.sql.RelationName;
-import dev.skipline.sql.SqlParser;
 import dev.skipline.sql.SqlStatement;
 
 /** CREATE MATERIALIZED VIEW. */
@@ -18,6 +21,11 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
   @Override
   public String getCommandTag() {
     return "CREATE MATERIALIZED VIEW";
+  }
+
+  @Override
+  public boolean checksRequirements() {
+    return true;
   }
 
   @Override
@@ -32,10 +40,8 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
         RollupBinder.bindDefinition(statement, name.getStoredName(), context.processor());
 
     TableSchema table =
-        context
-            .processor()
-            .getTable(
-                SqlParser.parseViewText(statement.queryText()).references().getFirst().name());
+        requireNonNull(context.processor().getSnapshot().findTable(change.tableId()));
+    context.checkRequirement(Requirement.ofOwnership(Securable.ofTable(table)));
     if (name.isTemporary() || table.isTemporary()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
