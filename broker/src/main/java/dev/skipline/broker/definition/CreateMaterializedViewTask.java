@@ -1,5 +1,7 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.task.SemanticsVersion;
+import dev.skipline.core.schema.RollupSemantics;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.access.Requirement;
@@ -47,9 +49,16 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
           SqlState.FEATURE_NOT_SUPPORTED,
           "materialized views must not be temporary or use temporary tables");
     }
-    if (context.processor().getSnapshot().getFeatureLevel() < StoredStates.NUMERIC_FEATURE_LEVEL
-        && ((Projection.Rollup) change.projection())
-            .aggregates().stream().anyMatch(StoredStates::hasNumericState)) {
+    var rollup = (Projection.Rollup) change.projection();
+    int featureLevel = context.processor().getSnapshot().getFeatureLevel();
+    if (featureLevel < SemanticsVersion.CORRECTION_FEATURE_LEVEL
+        && new RollupSemantics(rollup.keys(), rollup.aggregates()).usesCorrectedCall()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an older node computes an expression of this materialized view wrongly, so it needs `skipline admin finalize-upgrade`");
+    }
+    if (featureLevel < StoredStates.NUMERIC_FEATURE_LEVEL
+        && rollup.aggregates().stream().anyMatch(StoredStates::hasNumericState)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "an aggregate of numeric values in a materialized view needs `skipline admin finalize-upgrade`");
@@ -59,6 +68,6 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
     }
     // A column may be renamed before the change commits.
     return new SchemaChange.CreateProjection(
-        table.id(), ((Projection.Rollup) change.projection()).recordSourceColumns(table.columns()));
+        table.id(), rollup.recordSourceColumns(table.columns()));
   }
 }

@@ -82,6 +82,15 @@ class EarlierViewTest extends SessionFixture {
     }
   }
 
+  /** The fixture has the lowest feature level. */
+  @Test
+  void refusesAViewThatAnOlderNodeWouldBuildWrongly() {
+    runSql("CREATE TABLE amounts (amount numeric(19, 4))");
+    assertThatThrownBy(() ->
+            runSql("CREATE MATERIALIZED VIEW bins AS SELECT floor(amount / 10) FROM amounts GROUP BY 1"))
+        .hasMessageContaining("finalize-upgrade");
+  }
+
   @Test
   void optionsHaveTheZoneOfTheStoredKeys() {
     runSql("CREATE TABLE visits (visited_at timestamptz)");

@@ -24,6 +24,9 @@ public final class SemanticsVersion {
    */
   public static final int CORRECTION_REVISION = 1;
 
+  /** The feature level from which every node has {@link #CORRECTION_REVISION}. */
+  public static final int CORRECTION_FEATURE_LEVEL = 5;
+
   /** {@link #CURRENT} with the correction revision above it, for the keys of shared results. */
   public static final long CACHE_VERSION = (long) CORRECTION_REVISION << 48 | CURRENT;
 

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.worker;
 
+import dev.skipline.core.task.SemanticsVersion;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.catalog.Catalog;
@@ -11,7 +12,6 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.RollupSemantics;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
-import dev.skipline.rpc.ProtocolVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +41,7 @@ public final class OutdatedRollups {
   /** Until an upgrade is final, an old storage node could repeat the error that it corrects. */
   private static boolean canRebuild(Catalog catalog, Projection.Rollup rollup) {
     return !new RollupSemantics(rollup.keys(), rollup.aggregates()).usesCorrectedCall()
-        || catalog.getCachedState().featureLevel() >= ProtocolVersion.SUPPORTED.latest();
+        || catalog.getCachedState().featureLevel() >= SemanticsVersion.CORRECTION_FEATURE_LEVEL;
   }
 
   private static void replaceRollup(Catalog catalog, TableSchema table, Projection.Rollup rollup) {

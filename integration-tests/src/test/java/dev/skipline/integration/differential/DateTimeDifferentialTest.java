@@ -1,7 +1,6 @@
 package dev.skipline.integration.differential;
 
 import dev.skipline.integration.TestCluster;
-import dev.skipline.integration.client.SharedCluster;
 import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -111,11 +110,10 @@ class DateTimeDifferentialTest extends DifferentialTestBase {
   /** PostgreSQL refuses these calls as ambiguous. */
   @Test
   void fieldsOfAnUntypedValueAreLocal() throws Exception {
-    try (Connection connection = SharedCluster.getCluster().connect()) {
-      connection.createStatement().execute("SET TimeZone = 'Asia/Kathmandu'");
+    try (DifferentialSession session = openSession()) {
+      session.setTimeZone("Asia/Kathmandu");
       assertThat(
-              TestCluster.queryRows(
-                  connection,
+              session.querySkipline(
                   "SELECT extract(year FROM '2027-01-01'), date_part('minute', '2027-01-01 00:10'), extract(timezone_hour FROM '2027-01-01')"))
           .containsExactly("2027|10|5");
     }
