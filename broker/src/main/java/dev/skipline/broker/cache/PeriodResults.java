@@ -101,8 +101,7 @@ public final class PeriodResults {
 
   /** Returns the disjoint periods that lie within the window and have base parts. */
   private List<Period> listPeriods(TimeBucket bucket, LongDomain storedTimes) {
-    ResultCache.Plan plan =
-        cache.createFinalPlan(new Filter.Residual(window.remainder()), query);
+    ResultCache.Plan plan = cache.createFinalPlan(new Filter.Residual(window.remainder()), query);
     List<Period> periods = new ArrayList<>();
     LongDomain listedTimes = LongDomain.EMPTY;
     LongDomain remaining = storedTimes;

@@ -8,7 +8,6 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.join.SharedArrays;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;

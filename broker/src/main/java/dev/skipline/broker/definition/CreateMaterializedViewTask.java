@@ -1,7 +1,5 @@
 package dev.skipline.broker.definition;
 
-import dev.skipline.core.task.SemanticsVersion;
-import dev.skipline.core.schema.RollupSemantics;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.access.Requirement;
@@ -9,8 +7,10 @@ import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.RollupSemantics;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.engine.aggregate.StoredStates;
 import dev.skipline.planner.binder.RollupBinder;
 import dev.skipline.sql.RelationName;

@@ -142,8 +142,7 @@ public final class TableReader {
     ResultCache.Key key =
         planner.timePlanning(() ->
             new ResultCache.Key(
-                cache.createFinalPlan(planner.getFilter(), query),
-                PartRead.listIds(baseReads)));
+                cache.createFinalPlan(planner.getFilter(), query), PartRead.listIds(baseReads)));
     return cache.readThrough(key, () -> computeResult(baseReads), context);
   }
 

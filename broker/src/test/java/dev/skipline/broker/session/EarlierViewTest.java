@@ -1,9 +1,9 @@
 package dev.skipline.broker.session;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.skipline.core.error.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
@@ -44,7 +44,8 @@ class EarlierViewTest extends SessionFixture {
 
     assertThat(runSql("SELECT count(*) FROM pg_attribute WHERE attname = 'region'"))
         .containsExactly("1");
-    assertThat(runSql("SELECT count(*) FROM pg_class WHERE relname = 'names'")).containsExactly("1");
+    assertThat(runSql("SELECT count(*) FROM pg_class WHERE relname = 'names'"))
+        .containsExactly("1");
     assertThatThrownBy(() -> runSql("TABLE names"))
         .hasMessageContaining("materialized view \"names\"");
   }
@@ -77,7 +78,8 @@ class EarlierViewTest extends SessionFixture {
             "count(*) FILTER (WHERE true OR EXISTS (SELECT FROM towers))",
             "sum(CASE WHEN false THEN (SELECT max(id) FROM calls) ELSE id END)")) {
       assertFails(
-          "CREATE MATERIALIZED VIEW totals AS SELECT tower, %s FROM calls GROUP BY 1".formatted(aggregate),
+          "CREATE MATERIALIZED VIEW totals AS SELECT tower, %s FROM calls GROUP BY 1"
+              .formatted(aggregate),
           SqlState.FEATURE_NOT_SUPPORTED);
     }
   }
@@ -87,7 +89,8 @@ class EarlierViewTest extends SessionFixture {
   void refusesAViewThatAnOlderNodeWouldBuildWrongly() {
     runSql("CREATE TABLE amounts (amount numeric(19, 4))");
     assertThatThrownBy(() ->
-            runSql("CREATE MATERIALIZED VIEW bins AS SELECT floor(amount / 10) FROM amounts GROUP BY 1"))
+            runSql(
+                "CREATE MATERIALIZED VIEW bins AS SELECT floor(amount / 10) FROM amounts GROUP BY 1"))
         .hasMessageContaining("finalize-upgrade");
   }
 

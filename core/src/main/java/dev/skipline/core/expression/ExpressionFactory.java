@@ -333,7 +333,8 @@ public final class ExpressionFactory {
   }
 
   private Expression createExtract(Expression fieldName, Expression operand) {
-    Expression source = operand.type().kind() == UNKNOWN ? createCast(operand, DataType.TIMESTAMPTZ) : operand;
+    Expression source =
+        operand.type().kind() == UNKNOWN ? createCast(operand, DataType.TIMESTAMPTZ) : operand;
     DateTimeField field = parseField(fieldName);
     Constant canonicalName = new Constant(field.getSqlName(), DataType.TEXT);
     if (source.type().kind() == TypeKind.TIME) {

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.worker;
 
-import dev.skipline.core.task.SemanticsVersion;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.catalog.Catalog;
@@ -12,6 +11,7 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.RollupSemantics;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.task.SemanticsVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,5 @@
 package dev.skipline.integration.differential;
 
-import dev.skipline.integration.TestCluster;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.type.DataType;

@@ -1,9 +1,9 @@
 package dev.skipline.planner.binder;
 
-import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Streams;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -71,9 +71,9 @@ public final class RollupBinder {
     // Folding can remove a subquery from the plan, but the text is bound again by each reader.
     if (SqlParser.parseViewText(view.queryText()).references().size() > 1
         || !PlanExpressions.concatenate(
-            project.expressions(), PlanExpressions.listInputs(aggregate.groups()))
-        .stream()
-        .allMatch(RollupBinder::dependsOnRowAlone)) {
+                project.expressions(), PlanExpressions.listInputs(aggregate.groups()))
+            .stream()
+            .allMatch(RollupBinder::dependsOnRowAlone)) {
       throw SqlErrors.createUnsupportedError(
           "a subquery or session function in a materialized view");
     }
@@ -171,13 +171,15 @@ public final class RollupBinder {
   public static @Nullable String findTimeZone(
       Table table, Projection.Rollup rollup, BindingEnvironment environment) {
     try {
-      return inferTimeZone(table, rollup, new BindContext(environment, Parameters.ofTypes(List.of(), 0)));
+      return inferTimeZone(
+          table, rollup, new BindContext(environment, Parameters.ofTypes(List.of(), 0)));
     } catch (SqlException failure) {
       throw describeFailure(rollup, failure);
     }
   }
 
-  private static @Nullable String inferTimeZone(Table table, Projection.Rollup rollup, BindContext context) {
+  private static @Nullable String inferTimeZone(
+      Table table, Projection.Rollup rollup, BindContext context) {
     String zoneName = findZoneName(table, rollup, context);
     if (zoneName != null) {
       return zoneName;
@@ -227,11 +229,14 @@ public final class RollupBinder {
    * Gives {@code query} the stored keys and aggregates, if its text now means others because
    * another release bound it.
    */
-  private static BoundQuery restoreGroups(BoundQuery query, Projection.Rollup rollup, BindContext context) {
+  private static BoundQuery restoreGroups(
+      BoundQuery query, Projection.Rollup rollup, BindContext context) {
     Plan.Aggregate aggregate = getAggregate(query);
     ScanOutput.Groups stored =
-        shiftColumnIds(new ScanOutput.Groups(rollup.keys(), rollup.aggregates()), getIdOffset(aggregate));
-    ScanOutput.Groups converted = FixedPointGrouping.convertRollup(aggregate.groups(), context.plans);
+        shiftColumnIds(
+            new ScanOutput.Groups(rollup.keys(), rollup.aggregates()), getIdOffset(aggregate));
+    ScanOutput.Groups converted =
+        FixedPointGrouping.convertRollup(aggregate.groups(), context.plans);
     List<Expression> boundInputs = PlanExpressions.listInputs(aggregate.groups());
     List<Expression> storedInputs = PlanExpressions.listInputs(stored);
     if (converted.equals(stored) || boundInputs.size() != storedInputs.size()) {
@@ -324,7 +329,9 @@ public final class RollupBinder {
         && arguments.size() == storedCall.arguments().size()) {
       return new Call(
           function,
-          Streams.zip(arguments.stream(), storedCall.arguments().stream(), RollupBinder::restoreInput).toList(),
+          Streams.zip(
+                  arguments.stream(), storedCall.arguments().stream(), RollupBinder::restoreInput)
+              .toList(),
           type);
     }
     List<Expression> boundTimes = listTimeLiterals(bound);

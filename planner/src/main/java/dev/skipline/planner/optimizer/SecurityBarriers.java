@@ -111,7 +111,9 @@ public final class SecurityBarriers {
   /** A condition can also be in an argument, which the input may compute. */
   private static boolean hasCondition(Plan.Aggregate aggregate) {
     return aggregate.groups().aggregates().stream()
-        .anyMatch(call -> !call.filter().equals(Expression.TRUE) || call.arguments().stream().anyMatch(Call.class::isInstance))
+            .anyMatch(call ->
+                !call.filter().equals(Expression.TRUE)
+                    || call.arguments().stream().anyMatch(Call.class::isInstance))
         || computesAboveBarrier(aggregate.input());
   }
 
