@@ -33,11 +33,24 @@ final class DateNormalizer {
           .map(date -> Pattern.compile(date + TIME))
           .toList();
   private static final Pattern COMPACT_TIMESTAMP =
-      Pattern.compile("^(\\d{8})T?(\\d{2})(\\d{2})(\\d{2})(?!\\d)");
+      Pattern.compile("^(\\d{8})[T_]?(\\d{2})(\\d{2})(\\d{2})(?!\\d)");
 
   /** Matches yyyymmddhh, yyyymmddhhmm, and yyyymmddhhmmss with the digits of a fraction. */
   private static final Pattern OTHER_CALENDAR_DIGITS =
       Pattern.compile(EpochNumbers.COMPACT_DATE + "(?:\\d{2}|\\d{4}|\\d{7,15})");
+
+  /** The time with dots of Oracle and Db2, after a whole date. */
+  private static final Pattern DOTTED_TIME =
+      Pattern.compile(
+          "^(\\d{1,4}[./-]\\w{1,3}[./-]\\d{1,4})[ -](\\d{1,2})\\.([0-5]\\d)\\.([0-5]\\d)(?!\\d)");
+
+  /** The layout of web server logs, in which a colon follows the date. */
+  private static final Pattern LOG_DATE = Pattern.compile("^(\\d{2}/[A-Za-z]{3}/\\d{4}):");
+
+  /** The zone that Java and Go write after an offset, and Go's monotonic clock. */
+  private static final Pattern ZONE_AFTER_OFFSET =
+      Pattern.compile(
+          "(?<=[+-]\\d{2}:\\d{2}|\\dZ)\\[[\\w/+:-]+]$|(?<= [+-]\\d{4}) (?:[A-Z]{3,5}|[+-]\\d{2,4})(?: m=[+-][\\d.]+)?$");
 
   private static final int COMPACT_TIMESTAMP_LENGTH = "yyyymmddhhmmss".length();
   private static final Pattern CLOCK_TIME =
@@ -97,6 +110,8 @@ final class DateNormalizer {
   /** Returns {@code text} with the year before a time that has colons, and thus any zone last. */
   static String normalizeLayout(String text) {
     String value = WEEKDAY.matcher(text).replaceFirst("");
+    value = DOTTED_TIME.matcher(value).replaceFirst("$1 $2:$3:$4");
+    value = LOG_DATE.matcher(value).replaceFirst("$1 ");
     value = TIME_BEFORE_DATE.matcher(value).replaceFirst("$2 $1");
     value = YEAR_AFTER_TIME.matcher(value).replaceFirst("$1 $3 $2");
     return COMPACT_TIMESTAMP.matcher(value).replaceFirst("$1 $2:$3:$4");
@@ -118,7 +133,7 @@ final class DateNormalizer {
    * @param isOrderOfColumn whether {@code dateOrder} was given for this column, and not for all
    */
   static String normalizeDate(String text, DateOrder dateOrder, boolean isOrderOfColumn) {
-    String value = normalizeLayout(text);
+    String value = ZONE_AFTER_OFFSET.matcher(normalizeLayout(text)).replaceFirst("");
     Matcher compactDate = COMPACT_YEAR_LAST.matcher(value);
     if (compactDate.lookingAt()) {
       if (dateOrder == DateOrder.AUTO) {

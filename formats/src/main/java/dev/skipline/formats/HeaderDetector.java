@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.TypeKind;
@@ -66,6 +67,9 @@ final class HeaderDetector {
   }
 
   TextHeader detectHeader() {
+    if (TarArchiveInputStream.matches(bytes, length)) {
+      throw createFileError("the file is a tar archive; extract it, and load its files");
+    }
     InputBlockReader.Records start =
         skipLines(
             InputBlockReader.Records.NONE,

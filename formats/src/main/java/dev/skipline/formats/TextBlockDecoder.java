@@ -214,7 +214,9 @@ final class TextBlockDecoder implements BlockDecoder {
             + (dialect.isLenient() && endsInSeparator && fieldCount > expectedCount
                 ? "; quote values that contain the separator, or use --ignore-extra-columns if"
                     + " every row ends in a separator"
-                : ""));
+                : dialect.isLenient() && fieldCount < layout.fieldCount()
+                    ? "; remove the row if it is a trailer, such as a total or a row count"
+                    : ""));
   }
 
   /**

@@ -35,7 +35,9 @@ final class ValueParser {
   private static final Pattern EPOCH_NUMBER = Pattern.compile("[+-]?\\d{1,20}(?:\\.\\d{1,9})?");
 
   private static final Pattern DURATION =
-      Pattern.compile("(\\d{1,9}):([0-5]\\d):([0-5]\\d(?:\\.\\d{1,9})?)");
+      Pattern.compile("(?:(\\d{1,6}) days?,? )?(\\d{1,9}):([0-5]\\d):([0-5]\\d(?:\\.\\d{1,9})?)");
+
+  private static final Pattern SHORT_DURATION = Pattern.compile("\\d{1,9}:[0-5]\\d");
 
   /** The local time, its zone abbreviation, and the suffixes that may follow that. */
   private static final Pattern ABBREVIATION =
@@ -155,6 +157,11 @@ final class ValueParser {
     if (!type.kind().isNumeric()) {
       return value.getBytes(UTF_8);
     }
+    if (SHORT_DURATION.matcher(value).matches()) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "invalid input syntax: the duration may be hours and minutes, or minutes and seconds; write it as hh:mm:ss");
+    }
     Matcher duration = DURATION.matcher(value);
     return (duration.matches() ? formatDuration(duration) : numbers.normalizeNumber(value))
         .getBytes(UTF_8);
@@ -168,9 +175,10 @@ final class ValueParser {
           "the column has no unit for a duration; use --duration-unit s, ms, us or ns");
     }
     Duration wholeMinutes =
-        Duration.ofHours(Long.parseLong(duration.group(1)))
-            .plusMinutes(Long.parseLong(duration.group(2)));
-    return new BigDecimal(duration.group(3))
+        Duration.ofDays(duration.group(1) == null ? 0 : Long.parseLong(duration.group(1)))
+            .plusHours(Long.parseLong(duration.group(2)))
+            .plusMinutes(Long.parseLong(duration.group(3)));
+    return new BigDecimal(duration.group(4))
         .add(BigDecimal.valueOf(wholeMinutes.toSeconds()))
         .scaleByPowerOfTen(durationUnit.getScale())
         .stripTrailingZeros()
@@ -197,12 +205,11 @@ final class ValueParser {
         && Character.isLetter(normalized.charAt(normalized.length() - 1))
         && abbreviated.matches()) {
       byte[] local = normalizeDate(abbreviated.group(1) + abbreviated.group(3));
-      OptionalLong instant =
-          resolveAbbreviation(
-              textFormat.parseWord(DataType.TIMESTAMP, local, 0, local.length),
-              Ascii.toUpperCase(abbreviated.group(2)));
+      long localTime = textFormat.parseWord(DataType.TIMESTAMP, local, 0, local.length);
+      String abbreviation = Ascii.toUpperCase(abbreviated.group(2));
+      OptionalLong instant = resolveAbbreviation(localTime, abbreviation);
+      OptionalLong explicitInstant = parseExplicitInstant(local, 0, local.length);
       if (instant.isPresent()) {
-        OptionalLong explicitInstant = parseExplicitInstant(local, 0, local.length);
         if (explicitInstant.isPresent() && !explicitInstant.equals(instant)) {
           throw SqlException.of(
               SqlState.INVALID_DATETIME_FORMAT,
@@ -210,6 +217,9 @@ final class ValueParser {
               abbreviated.group(2));
         }
         return convertInstant(instant.getAsLong());
+      }
+      if (explicitInstant.isEmpty()) {
+        checkAbbreviation(localTime, abbreviation);
       }
     }
     if (refusesRepeatedTimes && type.kind() != TypeKind.DATE && normalized.indexOf('/') >= 0) {
@@ -242,6 +252,11 @@ final class ValueParser {
         return OptionalLong.of(localTime - zone.getOffset(instant));
       }
     }
+    return OptionalLong.empty();
+  }
+
+  /** Throws unless {@code abbreviation}, which the load's zone lacks, has only SQL's meaning. */
+  private void checkAbbreviation(long localTime, String abbreviation) {
     if (AmbiguousZones.isAlwaysAmbiguous(abbreviation)) {
       throw SqlException.of(
           SqlState.INVALID_DATETIME_FORMAT,
@@ -254,7 +269,6 @@ final class ValueParser {
           "the abbreviation %s is ambiguous, since it has another meaning in --time-zone than in SQL; remove it for the former, or use --time-zone UTC for the latter",
           abbreviation);
     }
-    return OptionalLong.empty();
   }
 
   private long parsePostgresSyntax(byte[] bytes, int start, int end) {

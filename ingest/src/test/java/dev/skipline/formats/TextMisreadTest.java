@@ -146,6 +146,43 @@ class TextMisreadTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          05-JAN-2027 10.00.00.123456 PM          ! 22:00:00.123456
+          05-JAN-2027 10.00.00 AM +01:00          ! 09:00:00
+          05.01.2027 10.05.07                     ! 10:05:07
+          2027-01-05-10.00.00.123456              ! 10:00:00.123456
+          2027-01-05 10:00:00 +0000 UTC           ! 10:00:00
+          2027-01-05 10:00:00.5 +0530 IST         ! 04:30:00.5
+          2027-01-05 10:00:00 +0300 +03 m=+0.0012 ! 07:00:00
+          2027-01-05T10:00+01:00[Europe/Paris]    ! 09:00:00
+          2027-01-05T10:00:00Z[UTC]               ! 10:00:00
+          20270105_100507                         ! 10:05:07
+          05/Jan/2027:10:00:00 +0100              ! 09:00:00
+          """)
+  void readsTheTimesThatProgramsWrite(String value, String expected) throws IOException {
+    assertThat(decodeCsv("s", "detect=on", "a\n" + value)).containsExactly("2027-01-05 " + expected + "+00");
+  }
+
+  @Test
+  void readsDurationsWithDays() throws IOException {
+    assertThat(decodeCsv("i", "detect=on duration_unit=s", "a\n0 days 00:02:05\n\"1 day, 0:00:01\""))
+        .containsExactly("125", "86401");
+  }
+
+  @Test
+  void namesTarArchivesTrailersAndShortDurations() {
+    String tar = "calls.csv" + "\0".repeat(248) + "ustar\0" + "\0".repeat(249) + "a,b\n1,2\n";
+    assertThatThrownBy(() -> decodeCsv("ii", "detect=on", tar)).hasMessageContaining("tar archive");
+    assertThatThrownBy(() -> decodeCsv("ii", "detect=on", "a,b\n1,2\n(1 row)\n"))
+        .hasMessageContaining("trailer");
+    assertThatThrownBy(() -> decodeCsv("i", "detect=on duration_unit=s", "a\n2:05"))
+        .hasMessageContaining("hours and minutes, or minutes and seconds");
+  }
+
   @Test
   void checksTimeZoneInEveryDateLayout() throws IOException {
     String options = "detect=on timezone=Asia/Shanghai";

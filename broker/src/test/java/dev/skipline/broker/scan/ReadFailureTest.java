@@ -227,8 +227,10 @@ class ReadFailureTest {
     try (ReadCluster cluster = createLargeCluster(Set.of(0));
         ScanStream scan = holdPartialsOnNodes(cluster, context)) {
       long rowsRead = context.getStatistics().getCount(QueryStatistics.Counter.ROWS_READ);
-      // The merge has more tasks than there are nodes, and each healthy node gets one.
-      while (cluster.router.listHealthyNodeIds().size() < ReadCluster.SERVER_COUNT) {
+      // The merge has more tasks than there are nodes, and each healthy node gets one, unless the
+      // scan made it seem slow. Listing the nodes probes a slow one, which lets it recover.
+      while (cluster.router.listHealthyNodeIds().size() < ReadCluster.SERVER_COUNT
+          || cluster.router.findNode(0).isSlow()) {
         Thread.sleep(10);
       }
       assertFirstGroupsMerge(scan);
