@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import org.openqa.selenium.Rectangle;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.skipline.integration.CommandResult;
 import dev.skipline.integration.TestCluster;
 import java.io.File;
@@ -364,6 +367,83 @@ class ConsoleTest {
     assertThat(findElement("#heat-map").getSize().height)
         .isLessThan(browser.manage().window().getSize().height);
     saveScreenshot("tiles");
+  }
+
+  @Test
+  void repeatedInputEventsRunStatementOnce() throws Exception {
+    cluster.executeSql("CREATE TABLE submissions (id integer)");
+    setText("INSERT INTO submissions VALUES (1)");
+    findElement("#run").click();
+    awaitText("#summary", "INSERT 0 1");
+    Rectangle button = findElement("#run").getRect();
+    for (String type : List.of("mousePressed", "mouseReleased")) {
+      browser.executeCdpCommand(
+          "Input.dispatchMouseEvent",
+          Map.of(
+              "type", type, "x", button.x + 5, "y", button.y + 5, "button", "left", "clickCount", 2));
+    }
+    awaitText("#summary", "INSERT 0 1");
+    assertThat(cluster.queryRows("SELECT count(*) FROM submissions")).containsExactly("1");
+
+    browser.executeScript("ace.edit('sql').focus()");
+    for (boolean isRepeat : List.of(false, true, true)) {
+      browser.executeCdpCommand(
+          "Input.dispatchKeyEvent",
+          Map.of(
+              "type", "rawKeyDown", "key", "Enter", "windowsVirtualKeyCode", 13, "modifiers", 2, "autoRepeat", isRepeat));
+      awaitText("#summary", "INSERT 0 1");
+    }
+    assertThat(cluster.queryRows("SELECT count(*) FROM submissions")).containsExactly("2");
+    cluster.executeSql("DROP TABLE submissions");
+  }
+
+  @Test
+  void stopDoesNotClaimThatChangeWasUndone() throws Exception {
+    // The response is withheld, as by a slow network.
+    browser.executeScript(
+        """
+        const send = window.fetch;
+        window.fetch = (path, options) => send(path, options).then(() => new Promise((_, reject) => {
+          options.signal?.throwIfAborted();
+          options.signal?.addEventListener('abort', () => reject(options.signal.reason));
+        }))\
+        """);
+    runQuery("/* a change */ SELECT 1 AS id INTO stopped_change");
+    cluster.waitUntilResult("SELECT count(*) FROM pg_class WHERE relname = 'stopped_change'", "1");
+    cluster.executeSql("DROP TABLE stopped_change");
+    findElement("#stop").click();
+    await().atMost(TIMEOUT).until(() -> findElement("#run").isEnabled());
+    assertThat(findElement("#query-form").getText())
+        .contains("may have committed")
+        .doesNotContain("Stopped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DATE '2027-01-01' + n, s, CASE s WHEN 'a' THEN n ELSE -5 END FROM %s, (VALUES ('a'), ('b')) v(s) WHERE s = 'b' OR n NOT BETWEEN 10 AND 20 ORDER BY s",
+        "DATE '2027-01-01' + n, n FROM %s WHERE n IN (0, 1, 4, 7, 22, 26, 30)",
+        "n, n * 2 FROM %s WHERE n NOT BETWEEN 14 AND 16 ORDER BY n"
+      })
+  void chartLineEndsAtBucketsWithoutRows(String template) {
+    runQuery("SELECT " + template.formatted("generate_series(0, 30) AS n"));
+    awaitText("#summary", "rows");
+    await().atMost(TIMEOUT).until(() -> hasFirstSeriesPixel(0.5 / 30));
+    assertThat(hasFirstSeriesPixel(15.5 / 30)).isFalse();
+  }
+
+  /** Whether the color of the first series occurs at {@code fraction} of the plot's width. */
+  private static boolean hasFirstSeriesPixel(double fraction) {
+    return Boolean.TRUE.equals(
+        browser.executeScript(
+            """
+            const canvas = document.querySelector('#plot canvas');
+            const area = document.querySelector('.u-over');
+            const x = Math.round((area.offsetLeft + arguments[0] * area.offsetWidth) * devicePixelRatio);
+            const pixels = canvas.getContext('2d').getImageData(x, 0, 1, canvas.height).data;
+            return pixels.some((red, index) => index % 4 === 0 && pixels[index + 2] - red > 100 && pixels[index + 3] > 100)\
+            """,
+            fraction));
   }
 
   private static String readToken() {

@@ -57,6 +57,25 @@ class HttpApiTest {
   }
 
   @Test
+  void changeNeverReportsAnOlderVersion() throws Exception {
+    cluster.executeSql("CREATE TABLE http_changes (id integer)");
+    String insert =
+        "{\"sql\": \"INSERT INTO http_changes VALUES (1)\", \"settings\": {\"skipline.load_id\": \"a\"}}";
+    assertThat(postQuery(insert).statusCode()).isEqualTo(200);
+    long seenVersion =
+        parseJson(postSql("INSERT INTO http_changes VALUES (2)")).get("load_version").asLong();
+    for (HttpResponse<String> response :
+        List.of(
+            postQuery(insert),
+            postSql("TRUNCATE http_changes"),
+            postSql("DROP TABLE http_changes"))) {
+      assertThat(parseJson(response).get("load_version").asLong())
+          .as(response.body())
+          .isGreaterThanOrEqualTo(seenVersion);
+    }
+  }
+
+  @Test
   void reportsTheVersionThatTheQueryRead() throws Exception {
     assertThat(
             parseJson(postSql("CREATE TABLE http_versions (id integer)")).get("command").asString())

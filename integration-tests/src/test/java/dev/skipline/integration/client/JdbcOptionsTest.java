@@ -3,6 +3,12 @@ package dev.skipline.integration.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.math.BigDecimal;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.skipline.integration.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -47,6 +53,60 @@ class JdbcOptionsTest {
           "BEGIN; SAVEPOINT a; SAVEPOINT a; SAVEPOINT b; ROLLBACK TO a; RELEASE a; RELEASE a");
       assertThatThrownBy(() -> TestCluster.executeSql(connection, "RELEASE a"))
           .hasMessageContaining("does not exist");
+    }
+  }
+
+  /** pgjdbc describes a statement once, and rounds later values to the described scale. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          amount * ? | 1.354625
+          amount + ? | 2.3337
+          ? | 1.0837
+          greatest(amount - 1, ?) | 1.0837
+          coalesce(?, amount) | 1.0837
+          CASE WHEN amount > 0 THEN ? ELSE amount END | 1.0837
+          sum(amount * ?) | 1.354625
+          round(amount * 1.0837, (? * 4)::int) | 1.3546
+          ?::numeric(6, 3) | 1.084
+          """)
+  void reusedStatementKeepsScaleOfComputedNumeric(String expression, String expected)
+      throws Exception {
+    try (Connection connection = SharedCluster.getCluster().connect();
+        PreparedStatement statement =
+            connection.prepareStatement("SELECT " + expression + " FROM prices")) {
+      TestCluster.executeSql(
+          connection, "CREATE TEMP TABLE prices AS SELECT 1.25::numeric(10, 2) AS amount");
+      connection.setAutoCommit(false);
+      statement.setBigDecimal(1, BigDecimal.ZERO);
+      for (int execution = 0; execution < 7; execution++) {
+        statement.execute();
+      }
+      statement.setBigDecimal(1, new BigDecimal("1.0837"));
+      assertThat(readObject(statement)).isEqualTo(new BigDecimal(expected));
+    }
+  }
+
+  @Test
+  void reusedStatementFollowsChangedScaleOfColumn() throws Exception {
+    try (Connection connection = SharedCluster.getCluster().connect();
+        PreparedStatement statement = connection.prepareStatement("SELECT amount FROM prices")) {
+      for (String value : List.of("1.25", "0.0049")) {
+        TestCluster.executeSql(
+            connection, "DISCARD TEMP; CREATE TEMP TABLE prices AS SELECT " + value + " AS amount");
+        for (int execution = 0; execution < 7; execution++) {
+          assertThat(readObject(statement)).isEqualTo(new BigDecimal(value));
+        }
+      }
+    }
+  }
+
+  private static Object readObject(PreparedStatement statement) throws SQLException {
+    try (ResultSet rows = statement.executeQuery()) {
+      assertThat(rows.next()).isTrue();
+      return rows.getObject(1);
     }
   }
 }

@@ -4,6 +4,11 @@ import static dev.skipline.integration.TestCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.sql.PreparedStatement;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.skipline.integration.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -104,6 +109,166 @@ class RequestOutcomeTest {
       client.runQuery("BEGIN; ALTER TABLE outcome_rows DROP LOAD 'unknown'");
       client.sendStatement("SELECT $1 || $1", "a");
       assertThat(client.synchronize()).endsWith("E:42704 Z:E");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DEALLOCATE unknown, 26000",
+    "DISCARD TEMP; SELECT 1 / 0, 22012",
+    "DISCARD ALL; SELECT 1 / 0, 22012",
+    "DISCARD TEMP; TABLE scratch, 42P01"
+  })
+  void failedRequestChangesNothing(String ending, String sqlState) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("CREATE TEMP TABLE scratch AS SELECT 7 AS id");
+      assertThat(client.runQuery("INSERT INTO outcome_rows VALUES (1); " + ending))
+          .endsWith("E:" + sqlState + " Z:I");
+      assertThat(client.runQuery("SELECT count(*) FROM outcome_rows")).contains("D:0");
+      assertThat(client.runQuery("TABLE scratch")).contains("D:7");
+    }
+  }
+
+  @Test
+  void discardCommitsWithItsRequest() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      assertThat(
+              client.runQuery(
+                  "CREATE TEMP TABLE scratch AS SELECT 7 AS id; INSERT INTO outcome_rows TABLE scratch; INSERT INTO scratch VALUES (8); DISCARD TEMP"))
+          .endsWith("C:DISCARD TEMP Z:I");
+      assertThat(client.runQuery("TABLE scratch")).isEqualTo("E:42P01 Z:I");
+      client.runQuery("CREATE TEMP TABLE scratch (id integer)");
+      client.runQuery("SET default_transaction_isolation = 'repeatable read'");
+      assertThat(client.runQuery("SELECT 1; DISCARD TEMP; TABLE scratch")).endsWith("E:42P01 Z:I");
+      client.runQuery("SET default_transaction_read_only = on");
+      assertThat(client.runQuery("DISCARD ALL")).endsWith("C:DISCARD ALL Z:I");
+      assertThat(client.runQuery("TABLE scratch")).isEqualTo("E:42P01 Z:I");
+    }
+    assertThat(cluster.queryRows("SELECT id FROM outcome_rows")).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Bind", "Describe", "skipped Parse", "skipped Bind", "skipped Query", "request"})
+  void insertThatNeverStartsClearsItsLoadSettings(String failure) throws Exception {
+    String insert = "INSERT INTO outcome_rows VALUES (2)";
+    cluster.executeSql("SET skipline.load_id = 'old'; INSERT INTO outcome_rows VALUES (1)");
+    for (boolean usesBlock : List.of(false, true)) {
+      try (WireClient client = WireClient.logIn(cluster)) {
+        client.sendParse("prepared", insert);
+        client.synchronize();
+        client.runQuery(usesBlock ? "BEGIN" : "");
+        client.runQuery("SET skipline.load_id = 'new'; SET skipline.replace_load_id = 'old'");
+        if (failure.startsWith("skipped")) {
+          client.sendStatement("SELECT 1 / 0");
+        }
+        switch (failure) {
+          case "Bind" -> {
+            client.sendMessage('P', "", "INSERT INTO outcome_rows VALUES ($1)", (short) 1, 23);
+            client.sendValues("two");
+          }
+          case "Describe" -> {
+            client.sendParse("", "INSERT INTO outcome_rows (absent) VALUES ($1)");
+            client.sendMessage('D', "S");
+          }
+          case "skipped Parse" -> client.sendStatement(insert);
+          case "skipped Bind" -> client.sendBind("", "prepared");
+          case "skipped Query" -> client.sendMessage('Q', insert);
+          default -> client.runQuery("SELECT 1 / 0; " + insert);
+        }
+        client.synchronize();
+        client.runQuery("ROLLBACK");
+        assertThat(client.runQuery(insert)).isEqualTo("E:55000 Z:I");
+      }
+    }
+  }
+
+  @Test
+  void failedQueryKeepsLoadSettings() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("SET skipline.load_id = 'kept'");
+      client.runQuery("SELECT 'insert', 1 / 0");
+      client.sendStatement("SELECT FROM WHERE");
+      client.sendStatement("SELECT 1");
+      client.synchronize();
+      assertThat(client.runQuery("SHOW skipline.load_id")).contains("D:kept");
+    }
+  }
+
+  @Test
+  void refusesRemainderOfSplitBatchWithLoadId() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertSqlState(() -> insertBatch(connection, "split", 600), "55000");
+      }
+      executeSql(connection, "ALTER TABLE outcome_rows DROP LOAD 'split'");
+      assertThat(cluster.queryRows("SELECT count(*) FROM outcome_rows")).containsExactly("0");
+
+      insertBatch(connection, "first", 200);
+      insertBatch(connection, "second", 20);
+      executeSql(connection, "INSERT INTO outcome_rows VALUES (0)");
+      connection.setAutoCommit(false);
+      for (int attempt = 0; attempt < 2; attempt++) {
+        insertBatch(connection, "whole", 600);
+        connection.commit();
+      }
+    }
+    assertThat(cluster.queryRows("SELECT count(*) FROM outcome_rows")).containsExactly("821");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1; SET TRANSACTION READ WRITE",
+        "SELECT 1; BEGIN READ WRITE",
+        "SELECT 1; RESET transaction_read_only",
+        "SELECT set_config('transaction_read_only', 'off', true)",
+        "SAVEPOINT s; SET transaction_read_only = off"
+      })
+  void readOnlyTransactionCannotBecomeWritable(String sql) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      assertThat(client.runQuery("BEGIN READ ONLY; " + sql)).endsWith("E:25001 Z:E");
+    }
+  }
+
+  @Test
+  void accessModeChangesOnlyBeforeFirstQuery() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("SET default_transaction_read_only = on");
+      assertThat(
+              client.runQuery(
+                  "BEGIN; SET default_transaction_read_only = off; TRUNCATE outcome_rows"))
+          .endsWith("E:25006 Z:E");
+      client.runQuery("ROLLBACK");
+      assertThat(
+              client.runQuery(
+                  "BEGIN; SET ROLE admin; SET TRANSACTION READ WRITE; TRUNCATE outcome_rows; COMMIT"))
+          .endsWith("C:COMMIT Z:I");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET ROLE admin", "SET SESSION AUTHORIZATION admin"})
+  void roleSelectionTakesNoSnapshot(String sql) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; " + sql);
+      cluster.executeSql("INSERT INTO outcome_rows VALUES (1)");
+      assertThat(client.runQuery("SELECT count(*) FROM outcome_rows"))
+          .isEqualTo("T D:1 C:SELECT 1 Z:T");
+    }
+  }
+
+  private static void insertBatch(Connection connection, String loadId, int rowCount)
+      throws SQLException {
+    executeSql(connection, "SET skipline.load_id = '" + loadId + "'");
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO outcome_rows VALUES (?, ?)")) {
+      for (int id = 0; id < rowCount; id++) {
+        insert.setInt(1, id);
+        insert.setString(2, loadId);
+        insert.addBatch();
+      }
+      insert.executeBatch();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.skipline.integration.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.util.List;
@@ -178,5 +179,72 @@ class SessionSemanticsTest {
           """;
       assertThat(client.runQuery(sql)).isEqualTo("T D:2 C:SELECT 1 Z:I");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void changesClusterSettingBesideTemporaryTable(String template) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("CREATE TEMP TABLE scratch (id integer)");
+      for (String value : List.of("off", "on")) {
+        client.runQuery(template.formatted("ALTER SYSTEM SET skipline.learning = " + value));
+        assertThat(cluster.queryRows("TABLE system.learning_settings").getFirst())
+            .startsWith(value.equals("on") ? "t" : "f");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (day, time) VALUES ($1, $1) | time | 2027-03-04 05:06:07
+          (day, time) SELECT $1, $1 | time | 2027-03-04 05:06:07
+          (time) SELECT $1 WHERE date '2027-03-04' = $1 | time | 2027-03-04 05:06:07
+          (number, label) VALUES ($1, $1) | label | 007
+          (ratio, amount) VALUES ($1, $1) | amount | 1.23456789
+          """)
+  void repeatedParameterIsStoredUnchanged(String rows, String column, String value)
+      throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery(
+          "CREATE TEMP TABLE stored (day date, time timestamp, number integer, label text, ratio real, amount numeric(12, 8))");
+      client.sendStatement("INSERT INTO stored " + rows, value);
+      assertThat(client.synchronize()).isEqualTo("1 2 C:INSERT 0 1 Z:I");
+      assertThat(client.runQuery("SELECT stored." + column + " FROM stored"))
+          .isEqualTo("T D:" + value + " C:SELECT 1 Z:I");
+      client.sendMessage('P', "", "INSERT INTO stored " + rows, (short) 0);
+      client.sendMessage('D', "S");
+      assertThat(client.synchronize()).isEqualTo("1 E:42P08 Z:I");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          007 | D:7
+          -007 | D:-7
+          '007' | D:007
+          1e3 | D:1000
+          .50 | D:0.50
+          -0 | D:0
+          TRUE | D:true
+          current_user | E:0A000
+          """)
+  void executeConvertsTheValueOfItsArgument(String argument, String expected) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("PREPARE echo (text) AS SELECT $1");
+      assertThat(client.runQuery("EXECUTE echo (" + argument + ")")).contains(expected + " ");
+    }
+  }
+
+  @Test
+  void privilegeOnUnknownOidIsNull() throws Exception {
+    assertThat(cluster.queryRows("SELECT has_table_privilege(987654, 'SELECT') IS NULL"))
+        .containsExactly("t");
   }
 }

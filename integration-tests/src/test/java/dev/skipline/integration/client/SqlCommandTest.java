@@ -106,6 +106,15 @@ class SqlCommandTest {
     }
   }
 
+  @Test
+  void failsIfScriptLeavesTransactionOpen() throws Exception {
+    String script = "BEGIN; CREATE TEMP TABLE unsaved AS SELECT 1 AS id;";
+    CommandResult result = runSql(script);
+    assertThat(result.errors()).contains("without COMMIT");
+    assertThat(result.exitStatus()).isEqualTo(1);
+    runSql(script + "TABLE unsaved; COMMIT").assertSuccess();
+  }
+
   private static CommandResult runSql(String input, String... options) throws Exception {
     ProcessBuilder command = CommandResult.buildSkiplineCommand("sql");
     Collections.addAll(command.command(), options);
