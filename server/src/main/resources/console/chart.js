@@ -4,6 +4,11 @@ const MAX_BAR_COUNT = 20;
 const PLOT_HEIGHT = 260;
 const AXIS_CHARACTER_WIDTH = 7;
 const NO_SERIES = -1;
+const SECONDS_PER_SHORTEST_DAY = 23 * 3600;
+
+/** Makes `uPlot.join` extend a null over the buckets that only other series have. */
+const NULL_EXPAND = 2;
+
 const SERIES_COLORS = [
   "#3b7ddd",
   "#e8710a",
@@ -144,7 +149,10 @@ function drawLines(axisColumn, lines) {
   if (lines.length === 0) {
     return;
   }
-  const step = isTime(axisColumn) ? findStep(lines.flatMap(([, points]) => points)) : Infinity;
+  const step = findStep(
+    lines.flatMap(([, points]) => points),
+    isTime(axisColumn),
+  );
   const tables = lines.map(([, points]) => {
     // A null ends the line at a bucket without rows.
     const sorted = points
@@ -186,17 +194,24 @@ function drawLines(axisColumn, lines) {
       })),
     ],
   };
-  plot = new uPlot(options, uPlot.join(tables), getElement("plot"));
+  const nullModes = tables.map((table) => table.map(() => NULL_EXPAND));
+  plot = new uPlot(options, uPlot.join(tables, nullModes), getElement("plot"));
 }
 
-/** Returns the seconds between buckets, or infinity for irregular times. Months vary by a ninth. */
-function findStep(points) {
+/** Returns the distance between buckets, or infinity for irregular values. */
+function findStep(points, isTimeAxis) {
   const times = [...new Set(points.map(({ x }) => x))].sort((left, right) => left - right);
   const steps = times
     .slice(1)
     .map((time, index) => time - times[index])
     .sort((left, right) => left - right);
-  return steps[(steps.length - 1) >> 1] < 1.2 * steps[0] ? steps[0] : Infinity;
+  const [shortest] = steps;
+  // Months vary by a ninth, and days by an hour.
+  const tolerance = isTimeAxis && shortest >= SECONDS_PER_SHORTEST_DAY ? 1 / 9 : 1e-6;
+  const isMultiple = (step) =>
+    Math.abs(step - shortest * Math.round(step / shortest)) <= tolerance * step;
+  const isRegular = steps[(steps.length - 1) >> 1] < 1.2 * shortest || steps.every(isMultiple);
+  return isRegular && steps.length > 0 ? shortest : Infinity;
 }
 
 /** Shows the date only where it changes, and the time only if ticks are under a day apart. */

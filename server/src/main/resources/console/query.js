@@ -1,4 +1,4 @@
-import { fetchResult, runQuery } from "./api.js";
+import { fetchResult, QueryError, runQuery } from "./api.js";
 import { showChart } from "./chart.js";
 import { clearErrorMarker, getStatement, markError, replaceText, startEditor } from "./editor.js";
 import {
@@ -19,6 +19,13 @@ const PAGE_ROW_COUNT = 100;
 /** Tells spreadsheets that a file is in UTF-8. */
 const BYTE_ORDER_MARK = "\ufeff";
 
+/** Matches a statement that begins like a query, after parentheses and plain comments. */
+const QUERY_START =
+  /^(?:[\s(]|--[^\r\n]*[\r\n]|\/\*(?:(?!\/\*|\*\/).)*\*\/)*(?:select|with|table|values|show|explain)\b/is;
+
+const UNKNOWN_OUTCOME =
+  "The statement may have committed. Check its effect before you run it again.";
+
 /** Aborts the running request; null if there is none. */
 let abortController = null;
 
@@ -29,6 +36,7 @@ export async function startQueryPage() {
   startEditor(listCompletions);
   showHistory();
   handleSubmit("query-form", submitQuery);
+  ignoreRepeatedSubmissions();
   handleClick("stop", () => abortController?.abort());
   handleClick("download", downloadResult);
   handleClick("previous-page", () => showRows(shown.firstRow - PAGE_ROW_COUNT));
@@ -41,12 +49,33 @@ export async function startQueryPage() {
   }
 }
 
+/** A short statement ends before the second click of a double click, or the repeat of a key. */
+function ignoreRepeatedSubmissions() {
+  handleClick("run", (event) => {
+    if (event.detail > 1) {
+      event.preventDefault();
+    }
+  });
+  const ignoreRepeat = (event) => {
+    const submits = event.ctrlKey || event.metaKey || !getElement("sql").contains(event.target);
+    if (event.repeat && event.key === "Enter" && submits) {
+      event.preventDefault();
+      event.stopPropagation();
+    }
+  };
+  getElement("query-form").addEventListener("keydown", ignoreRepeat, { capture: true });
+}
+
+function isReadOnly(sql) {
+  return QUERY_START.test(sql) && !/\b(into|insert|delete)\b/i.test(sql);
+}
+
 function refreshSchema() {
   return loadSchema().catch((error) => getElement("schema").replaceChildren(error.message));
 }
 
 /** Runs one request at a time. `action` takes an abort signal and returns the summary. */
-async function runRequest(progressText, action) {
+async function runRequest(sql, progressText, action) {
   if (abortController) {
     return;
   }
@@ -56,9 +85,12 @@ async function runRequest(progressText, action) {
   try {
     getElement("summary").textContent = await action(abortController.signal);
   } catch (error) {
-    const isStopped = abortController.signal.aborted;
-    getElement("summary").textContent = isStopped ? "Stopped" : "";
-    getElement("query-error").textContent = isStopped ? "" : describeError(error);
+    const isAborted = abortController.signal.aborted;
+    // Only the broker's own error shows that a change did not commit.
+    const mayHaveCommitted = !(error instanceof QueryError || isReadOnly(sql));
+    const messages = [!isAborted && describeError(error), mayHaveCommitted && UNKNOWN_OUTCOME];
+    getElement("summary").textContent = isAborted && !mayHaveCommitted ? "Stopped" : "";
+    getElement("query-error").textContent = messages.filter(Boolean).join(". ");
   } finally {
     setAbortController(null);
   }
@@ -78,8 +110,8 @@ function setAbortController(controller) {
 }
 
 function submitQuery() {
-  return runRequest("Running…", async (signal) => {
-    const statement = getStatement();
+  const statement = getStatement();
+  return runRequest(statement.sql, "Running…", async (signal) => {
     const settings = {
       "skipline.pruning": getElement("pruning").checked,
       "skipline.cache": getElement("cache").checked,
@@ -132,7 +164,7 @@ function showRows(firstRow) {
 
 function downloadResult() {
   const summary = getElement("summary").textContent;
-  return runRequest("Downloading…", async (signal) => {
+  return runRequest(shown.sql, "Downloading…", async (signal) => {
     const csv = await fetchResult(shown.sql, { settings: shown.settings, format: "csv", signal });
     const url = URL.createObjectURL(new Blob([BYTE_ORDER_MARK, csv], { type: "text/csv" }));
     Object.assign(document.createElement("a"), { href: url, download: "result.csv" }).click();

@@ -1,5 +1,8 @@
 package dev.skipline.sql;
 
+import java.util.stream.Stream;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TextFormat;
 import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -351,11 +354,25 @@ public final class SqlParser {
   }
 
   private Optional<String> parseLiteral() {
-    int length = tokens.isAt("-") ? 2 : 1;
-    if (!Set.of(",", ")").contains(tokens.peekSymbol(length))) {
+    int length = tokens.isAt("-") || tokens.isAt("+") ? 2 : 1;
+    boolean isNumber = tokens.peekToken(length - 1).kind() == Token.Kind.NUMBER;
+    boolean isLiteral =
+        isNumber
+            || tokens.isAt(Token.Kind.STRING)
+            || Stream.of("null", "true", "false").anyMatch(tokens::isAt);
+    if (!isLiteral || !Set.of(",", ")").contains(tokens.peekSymbol(length))) {
       throw SqlErrors.createUnsupportedError("an argument of EXECUTE that is no literal");
     }
-    return tokens.accept("null") ? Optional.empty() : Optional.of(OptionParser.parseValue(tokens));
+    if (tokens.accept("null")) {
+      return Optional.empty();
+    }
+    String text = OptionParser.parseValue(tokens);
+    // The parameter gets the value of a number, not its spelling.
+    return Optional.of(
+        isNumber
+            ? TextFormat.UTC.formatValue(
+                DataType.NUMERIC, TextFormat.UTC.parseValue(DataType.NUMERIC, text))
+            : text);
   }
 
   private SqlStatement parseDeallocate() {

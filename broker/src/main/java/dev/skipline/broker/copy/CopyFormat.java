@@ -126,13 +126,14 @@ final class CopyFormat {
     return position + end - start;
   }
 
-  /** Like {@link #writeField} for a value of a text type. It may take two more bytes. */
-  int writeText(byte[] text, int start, int end, boolean forceQuoted, byte[] line, int position) {
-    if (!escapesFormulas || !SpreadsheetText.isFormula(text, start, end)) {
-      return writeField(text, start, end, forceQuoted, line, position);
-    }
-    byte[] escaped = Bytes.concat(new byte[] {'\''}, Arrays.copyOfRange(text, start, end));
-    return writeField(escaped, 0, escaped.length, forceQuoted, line, position);
+  /** Like {@link #writeField}, with ESCAPE_FORMULAS, which may double the length of the text. */
+  int writeText(
+      byte[] text, int start, int end, boolean isText, boolean forceQuoted, byte[] line, int position) {
+    byte[] escaped =
+        escapesFormulas ? SpreadsheetText.escapeFormulas(text, start, end, isText) : null;
+    return escaped == null
+        ? writeField(text, start, end, forceQuoted, line, position)
+        : writeField(escaped, 0, escaped.length, forceQuoted, line, position);
   }
 
   private int writeEscaped(byte[] text, int start, int end, byte[] line, int position) {

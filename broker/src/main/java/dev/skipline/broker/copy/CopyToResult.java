@@ -81,7 +81,7 @@ public final class CopyToResult implements StatementResult.CopyOut {
     reserveLine(names.stream().mapToInt(name -> name.length).sum());
     int position = 0;
     for (byte[] name : names) {
-      position = format.writeText(name, 0, name.length, false, line, position);
+      position = format.writeText(name, 0, name.length, true, false, line, position);
       line[position++] = format.delimiter;
     }
     writeLine(position, output);
@@ -111,11 +111,8 @@ public final class CopyToResult implements StatementResult.CopyOut {
           || (mayHoldFormula[column]
               && SpreadsheetText.isFormula(block.getBytes(), start, start + length))) {
         position =
-            mayHoldFormula[column]
-                ? format.writeText(
-                    block.getBytes(), start, start + length, forceQuoted[column], line, position)
-                : format.writeField(
-                    block.getBytes(), start, start + length, forceQuoted[column], line, position);
+            format.writeText(
+                block.getBytes(), start, start + length, mayHoldFormula[column], forceQuoted[column], line, position);
       } else {
         position = block.copyField(field, line, position);
       }
@@ -126,7 +123,7 @@ public final class CopyToResult implements StatementResult.CopyOut {
 
   /** Makes room for a line whose fields have {@code textLength} bytes before encoding. */
   private void reserveLine(int textLength) {
-    long length = 2L * textLength + columns.size() * (format.nullText.length + 5L);
+    long length = (format.escapesFormulas ? 4L : 2L) * textLength + columns.size() * (format.nullText.length + 5L);
     line = ByteArrays.grow(line, Math.toIntExact(length + TextBlock.PADDING_BYTES), 0);
   }
 

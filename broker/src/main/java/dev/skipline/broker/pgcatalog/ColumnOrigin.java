@@ -1,14 +1,20 @@
 package dev.skipline.broker.pgcatalog;
 
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.engine.plan.Plan;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 
-/** The {@code pg_attribute} row of the table column that a result column shows unchanged. */
-public record ColumnOrigin(long tableOid, int columnNumber) {
-  public static final ColumnOrigin NONE = new ColumnOrigin(0, 0);
+/**
+ * The {@code pg_attribute} row of the table column that a result column shows unchanged.
+ *
+ * @param isComputed whether neither a table nor a cast declares the column's type
+ */
+public record ColumnOrigin(long tableOid, int columnNumber, boolean isComputed) {
+  public static final ColumnOrigin NONE = new ColumnOrigin(0, 0, true);
+  private static final ColumnOrigin CAST = new ColumnOrigin(0, 0, false);
 
   /** Returns the origin of each output of a plan that has not been optimized. */
   public static List<ColumnOrigin> listOrigins(Plan plan) {
@@ -23,14 +29,26 @@ public record ColumnOrigin(long tableOid, int columnNumber) {
     if (plan instanceof Plan.Scan scan) {
       long oid = CatalogObjects.deriveRelationOid(scan.table());
       for (int index = 0; index < scan.outputs().size(); index++) {
-        origins.put(scan.outputs().get(index).column(), new ColumnOrigin(oid, index + 1));
+        origins.put(scan.outputs().get(index).column(), new ColumnOrigin(oid, index + 1, false));
       }
     } else if (plan instanceof Plan.Project project) {
-      for (int index = 0; index < project.outputs().size(); index++) {
-        if (project.expressions().get(index) instanceof ColumnReference source) {
-          origins.put(project.outputs().get(index).column(), origins.get(source.column()));
-        }
-      }
+      copyOrigins(project.expressions(), plan, origins);
+    } else if (plan instanceof Plan.Aggregate aggregate) {
+      copyOrigins(aggregate.groups().keys(), plan, origins);
+    }
+  }
+
+  /** The {@code values} are the leading outputs of {@code plan}. */
+  private static void copyOrigins(
+      List<? extends Expression> values, Plan plan, Int2ObjectMap<ColumnOrigin> origins) {
+    for (int index = 0; index < values.size(); index++) {
+      origins.put(
+          plan.outputs().get(index).column(),
+          switch (values.get(index)) {
+            case ColumnReference source -> origins.get(source.column());
+            case Expression.Call call when call.function().equals("cast") -> CAST;
+            default -> NONE;
+          });
     }
   }
 }

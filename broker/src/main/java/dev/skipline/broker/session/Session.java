@@ -63,6 +63,15 @@ public interface Session extends AutoCloseable {
    */
   void failTransaction();
 
+  /**
+   * Makes the next {@link #failTransaction} clear the load settings. Call it if an error keeps a
+   * statement that {@linkplain ParsedStatement#addsRows adds rows} from starting.
+   */
+  void recordLoadAttempt();
+
+  /** Whether a load ID or a replacement is set for the next load. */
+  boolean hasLoadSettings();
+
   TransactionStatus getTransactionStatus();
 
   int getSavepointCount();
@@ -88,8 +97,8 @@ public interface Session extends AutoCloseable {
   Instant getTransactionStartTime();
 
   /**
-   * Returns the load version that the last query read or the last load created; before both, the
-   * current one.
+   * Returns the greatest load version that a statement has read or a load has created; before the
+   * first statement, the current one.
    */
   long getLastLoadVersion();
 

@@ -2,6 +2,12 @@ package dev.skipline.broker.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.settings.LoadSettings;
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.storage.part.Table;
+import dev.skipline.core.schema.TableSchema;
+import java.util.function.Consumer;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.skipline.broker.copy.CopyFromResult;
@@ -74,6 +80,9 @@ final class SqlSession implements Session {
   private final Transaction transaction;
   private final SessionStatements statements;
   private @Nullable RunningStatement lastStatement;
+
+  /** The greatest load version of the statements before {@link #lastStatement}. */
+  private long earlierLoadVersion;
 
   SqlSession(SessionManager manager, int processId, User loginUser, Settings settings) {
     this.manager = manager;
@@ -178,7 +187,9 @@ final class SqlSession implements Session {
   public StatementResult executeStatement(ParsedStatement parsed, List<Constant> parameters) {
     long parseMillis = control.takeParseMillis();
     activity.beginStatement(parsed.text());
-    recordLoadAttempt(parsed);
+    if (parsed.addsRows()) {
+      recordLoadAttempt();
+    }
     checkRunnable(parsed.statement());
     if (parsed.statement() instanceof SqlStatement.SessionCommand command) {
       return command instanceof SqlStatement.Show show
@@ -189,27 +200,22 @@ final class SqlSession implements Session {
       return cursors.fetchRows(fetch);
     }
     RunningStatement statement = startStatement(parsed.text(), parameters, parseMillis);
-    return statement.runStep(() -> startExecution(parsed.statement(), parameters, statement));
+    return statement.runStep(() -> startExecution(parsed, parameters, statement));
   }
 
   @Override
   public void checkTransactionAccepts(ParsedStatement parsed) {
-    if (transaction.getStatus() == TransactionStatus.FAILED) {
-      recordLoadAttempt(parsed);
-      checkRunnable(parsed.statement());
-    }
+    checkRunnable(parsed.statement());
   }
 
-  private void recordLoadAttempt(ParsedStatement parsed) {
-    if (addsRows(parsed.statement())) {
-      transaction.recordLoadAttempt();
-    }
+  @Override
+  public void recordLoadAttempt() {
+    transaction.recordLoadAttempt();
   }
 
-  private static boolean addsRows(SqlStatement tree) {
-    return tree instanceof SqlStatement.CopyFrom
-        || tree instanceof SqlStatement.Insert
-        || tree instanceof SqlStatement.CreateTableAs;
+  @Override
+  public boolean hasLoadSettings() {
+    return !LoadSettings.of(transaction.getSettings()).values().isEmpty();
   }
 
   private void checkRunnable(SqlStatement tree) {
@@ -254,8 +260,9 @@ final class SqlSession implements Session {
   }
 
   private StatementResult startExecution(
-      SqlStatement tree, List<Constant> parameters, RunningStatement statement) {
-    if (addsRows(tree)
+      ParsedStatement parsed, List<Constant> parameters, RunningStatement statement) {
+    SqlStatement tree = parsed.statement();
+    if (parsed.addsRows()
         || tree instanceof SqlStatement.Definition
         || tree instanceof SqlStatement.Delete) {
       transaction.beginChange();
@@ -391,6 +398,7 @@ final class SqlSession implements Session {
       try (RunningStatement statement =
           statements.startStatement("SET ROLE", List.of(), 0, settings)) {
         statement.logOnlyFailure();
+        statement.ignoreTransactionSnapshot();
         var _ =
             statement.runStep(() -> {
               transaction.stageDefinition(statement.getContext());
@@ -403,22 +411,41 @@ final class SqlSession implements Session {
 
   private void dropTemporaryTables() {
     transaction.checkOutsideBlock();
-    if (transaction.hasPendingChange()) {
-      commitTransaction();
+    if (transaction.hasPendingChange() || !listTemporaryTableIds().isEmpty()) {
+      runInternalStep(
+          "DISCARD",
+          context -> {
+            transaction.stageDefinition(context);
+            transaction.stageTemporaryDrops(listTemporaryTableIds(), context);
+          });
     }
-    database.dropTemporaryTables();
+  }
+
+  private List<Long> listTemporaryTableIds() {
+    try (Snapshot snapshot = database.openCachedSnapshot()) {
+      return snapshot.getTables().values().stream()
+          .map(Table::schema)
+          .filter(TableSchema::isTemporary)
+          .map(TableSchema::id)
+          .toList();
+    }
+  }
+
+  /** Runs {@code step} with the timeout and cancellation of a statement. */
+  private void runInternalStep(String text, Consumer<QueryContext> step) {
+    try (RunningStatement statement = startStatement(text, List.of(), 0)) {
+      statement.logOnlyFailure();
+      statement.runStep(() -> {
+        step.accept(statement.getContext());
+        return text;
+      });
+    }
   }
 
   private void createSavepoint(String name) {
     try {
       if (transaction.hasPendingChange()) {
-        try (RunningStatement statement = startStatement("SAVEPOINT", List.of(), 0)) {
-          statement.logOnlyFailure();
-          statement.runStep(() -> {
-            transaction.prepareSavepoint(statement.getContext());
-            return name;
-          });
-        }
+        runInternalStep("SAVEPOINT", transaction::prepareSavepoint);
       }
       transaction.createSavepoint(name);
     } catch (RuntimeException | Error failure) {
@@ -485,6 +512,9 @@ final class SqlSession implements Session {
 
   private RunningStatement startStatement(
       String text, List<Constant> parameters, long parseMillis) {
+    if (lastStatement != null) {
+      earlierLoadVersion = getLastLoadVersion();
+    }
     lastStatement =
         statements.startStatement(text, parameters, parseMillis, transaction.getSettings());
     return lastStatement;
@@ -547,7 +577,7 @@ final class SqlSession implements Session {
   @Override
   public long getLastLoadVersion() {
     if (lastStatement != null) {
-      return lastStatement.getLoadVersion();
+      return Math.max(earlierLoadVersion, lastStatement.getLoadVersion());
     }
     try (RunningStatement statement = startStatement("SHOW", List.of(), 0)) {
       statement.logOnlyFailure();

@@ -14,6 +14,13 @@ public record ParsedStatement(
   /** The tokens and nodes that one space or punctuation mark stands for. */
   private static final int BYTES_PER_SEPARATOR = 200;
 
+  /** Whether it is a load, which uses up the session's load settings. */
+  public boolean addsRows() {
+    return statement instanceof SqlStatement.CopyFrom
+        || statement instanceof SqlStatement.Insert
+        || statement instanceof SqlStatement.CreateTableAs;
+  }
+
   /** Returns the approximate heap bytes that parsing {@code sql} needs, and its result retains. */
   public static long estimateBytes(String sql) {
     int separatorCount = 1;

@@ -32,7 +32,10 @@ final class LearningEditor {
   void changeSetting(SchemaChange.SetLearning change) {
     editor.learning = editor.learning.withValue(change.field(), change.value());
     if (!editor.learning.isEnabled()) {
-      editor.tables.values().forEach(this::putTable);
+      // A session takes a change that stores a temporary table for one of that table alone.
+      editor.tables.values().stream()
+          .filter(table -> !table.learnedProjections().isEmpty())
+          .forEach(this::putTable);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.skipline.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Bytes;
 import dev.skipline.core.type.SpreadsheetText;
@@ -23,17 +24,19 @@ final class CsvPrinter implements ResultPrinter {
   private static final byte[] END_OF_DATA_MARKER = {'\\', '.'};
 
   private final OutputStream output;
-  private final boolean[] escapesFormulas;
+  private final boolean escapesFormulas;
+  private final boolean[] isText;
   private byte[] line = new byte[1];
 
   CsvPrinter(OutputStream output, List<ResultColumn> columns, boolean escapesFormulas)
       throws IOException {
     this.output = output;
-    this.escapesFormulas = new boolean[columns.size()];
-    Arrays.fill(this.escapesFormulas, escapesFormulas);
+    this.escapesFormulas = escapesFormulas;
+    isText = new boolean[columns.size()];
+    Arrays.fill(isText, true);
     printRow(columns.stream().map(column -> column.name().getBytes(UTF_8)).toArray(byte[][]::new));
     for (int index = 0; index < columns.size(); index++) {
-      this.escapesFormulas[index] &= columns.get(index).kind() == ValueKind.TEXT;
+      isText[index] = columns.get(index).kind() == ValueKind.TEXT;
     }
   }
 
@@ -42,9 +45,14 @@ final class CsvPrinter implements ResultPrinter {
     int position = 0;
     for (int index = 0; index < values.length; index++) {
       byte[] value = values[index];
+      if (value != null && escapesFormulas) {
+        value =
+            requireNonNullElse(
+                SpreadsheetText.escapeFormulas(value, 0, value.length, isText[index]), value);
+      }
       line = ByteArrays.grow(line, position + (value == null ? 1 : 2 * value.length + 4), position);
       if (value != null) {
-        position = writeField(escapesFormulas[index] ? escapeFormula(value) : value, position);
+        position = writeField(value, position);
       }
       line[position++] = ',';
     }
@@ -91,11 +99,5 @@ final class CsvPrinter implements ResultPrinter {
     }
     line[position] = '"';
     return position + 1;
-  }
-
-  private static byte[] escapeFormula(byte[] value) {
-    return SpreadsheetText.isFormula(value, 0, value.length)
-        ? Bytes.concat(new byte[] {'\''}, value)
-        : value;
   }
 }

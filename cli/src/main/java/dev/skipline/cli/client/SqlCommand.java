@@ -38,10 +38,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "sql",
     description =
-        "Runs SQL statements, each in its own transaction, and stops at the first error. Without -c or -f, reads standard input.")
+        "Runs SQL statements, and stops at the first error. Outside BEGIN and COMMIT, each commits on its own. Without -c or -f, reads standard input.")
 public final class SqlCommand implements Callable<Integer> {
   private static final int FETCH_ROW_COUNT = 10_000;
   private static final Pattern QUERY = Pattern.compile("(SELECT|WITH|TABLE|VALUES)\\b");
+  private static final Pattern COMMIT = Pattern.compile("(COMMIT|END)\\b");
   private static final Pattern COPY_OUT = Pattern.compile("COPY\\b.* TO STDOUT\\b");
 
   enum OutputFormat {
@@ -109,6 +110,11 @@ public final class SqlCommand implements Callable<Integer> {
       }
       CopyInput.checkScript(statements);
       runStatements(connection, statements);
+      if (connection.getTransactionState() != TransactionState.IDLE) {
+        throw new SQLException(
+            "the input ended after BEGIN without COMMIT, so the transaction was rolled back",
+            SqlState.ACTIVE_SQL_TRANSACTION.getCode());
+      }
     }
     return 0;
   }
@@ -160,12 +166,19 @@ public final class SqlCommand implements Callable<Integer> {
       boolean beginsTransaction =
           QUERY.matcher(statement.keywords()).lookingAt()
               && connection.getTransactionState() == TransactionState.IDLE;
+      boolean isFailedCommit =
+          COMMIT.matcher(statement.keywords()).lookingAt()
+              && connection.getTransactionState() == TransactionState.FAILED;
       connection.setAutoCommit(!beginsTransaction);
       try (Statement jdbcStatement = connection.createStatement()) {
         jdbcStatement.setEscapeProcessing(false);
         jdbcStatement.setFetchSize(FETCH_ROW_COUNT);
         if (jdbcStatement.execute(statement.text())) {
           printResult(jdbcStatement.getResultSet());
+        } else if (isFailedCommit) {
+          throw new SQLException(
+              "the transaction was rolled back because one of its statements failed",
+              SqlState.IN_FAILED_SQL_TRANSACTION.getCode());
         } else if (format == OutputFormat.TABLE && !statement.keywords().isEmpty()) {
           System.err.println("OK");
         }

@@ -164,6 +164,8 @@ public enum SqlState {
   DATA_CORRUPTED("XX001"),
   @Tag(79)
   INVALID_SCHEMA_NAME("3F000"),
+  @Tag(80)
+  AMBIGUOUS_PARAMETER("42P08"),
   @Tag(100)
   NOT_NULL_VIOLATION("23502"),
   @Tag(101)

@@ -2,6 +2,7 @@ package dev.skipline.core.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
 
 /** Recognizes the CSV fields that a spreadsheet could run as a function or link. */
@@ -20,7 +21,39 @@ public final class SpreadsheetText {
   private static final Pattern SIGNED_DIGITS =
       Pattern.compile("\\s*+[+-][0-9+\\-().,:/%\\s\\h\\p{Pd}]*+(?:(?<=[0-9.])[eE][+-]?\\d++)?");
 
+  /**
+   * A separator after which a formula starts, for a spreadsheet that does not split at commas and
+   * thus ignores the field's quotes. Its cell extends over the next fields, so only a number that
+   * ends in a digit is harmless.
+   */
+  private static final Pattern INNER_FORMULA_START =
+      Pattern.compile(
+          "[;\\t\\r\\n](?=[\\x00-\\x20\\x{FEFF}\"&&[^\\t\\r\\n]]*+[=+\\-@\\uFF1D\\uFF0B\\uFF0D\\uFF20])"
+              + "(?! *+[+-][0-9+\\-().,:/% ]*+(?<=[0-9])(?:[;\\t\\r\\n]|\\z))");
+
   private SpreadsheetText() {}
+
+  /**
+   * Returns the UTF-8 field {@code bytes[start..end)} with an apostrophe before each formula, or
+   * null if it has none. It gains at most one byte per byte.
+   *
+   * @param isText false for a type such as an interval, whose leading sign stays
+   */
+  public static byte @Nullable [] escapeFormulas(byte[] bytes, int start, int end, boolean isText) {
+    boolean startsWithFormula = isText && isFormula(bytes, start, end);
+    boolean hasSeparator = false;
+    for (int index = start; index < end && !hasSeparator; index++) {
+      hasSeparator =
+          isAlternativeSeparator(bytes[index]) || bytes[index] == '\n' || bytes[index] == '\r';
+    }
+    if (!startsWithFormula && !hasSeparator) {
+      return null;
+    }
+    String text = new String(bytes, start, end - start, UTF_8);
+    String escaped =
+        (startsWithFormula ? "'" : "") + INNER_FORMULA_START.matcher(text).replaceAll("$0'");
+    return escaped.length() == text.length() ? null : escaped.getBytes(UTF_8);
+  }
 
   /** Returns whether the UTF-8 text {@code bytes[start..end)} needs a leading apostrophe. */
   public static boolean isFormula(byte[] bytes, int start, int end) {

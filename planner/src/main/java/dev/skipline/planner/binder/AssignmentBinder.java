@@ -97,6 +97,7 @@ public final class AssignmentBinder {
     List<Expression> coerced = new ArrayList<>(values.size());
     for (Expression value : values) {
       Column target = targets.get(coerced.size());
+      context.parameters.checkInferredType(value, target.type());
       try {
         // The text of a regclass is its name.
         Expression source =

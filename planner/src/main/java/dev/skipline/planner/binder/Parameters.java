@@ -137,6 +137,24 @@ public final class Parameters {
     }
   }
 
+  /**
+   * Throws if {@code value} is a parameter that was untyped when it was bound, and another use has
+   * since given it a type other than {@code type}, through which its value would pass.
+   */
+  void checkInferredType(Expression value, DataType type) {
+    int number = value.type().equals(DataType.UNKNOWN) ? findNumber(value) : 0;
+    DataType inferred = number > 0 ? types.get(number - 1) : DataType.UNKNOWN;
+    if (!inferred.equals(DataType.UNKNOWN)
+        && !removeModifiers(inferred).equals(removeModifiers(type))) {
+      throw SqlException.of(
+          SqlState.AMBIGUOUS_PARAMETER,
+          "inconsistent types deduced for parameter $%d: %s versus %s",
+          number,
+          inferred,
+          type);
+    }
+  }
+
   /** Records the types that coercion gave to parameters in {@code expression}, and returns it. */
   Expression inferTypes(Expression expression) {
     if (types.isEmpty()) {

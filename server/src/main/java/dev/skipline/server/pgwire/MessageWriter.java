@@ -117,7 +117,7 @@ final class MessageWriter {
 
   /** Writes RowDescription, or NoData if {@code columns} is null. */
   void writeRowDescription(
-      @Nullable List<Column> columns, List<ColumnOrigin> origins, FormatCodes formats)
+      @Nullable List<Column> columns, List<ColumnOrigin> origins, int[] modifiers, FormatCodes formats)
       throws IOException {
     if (columns == null) {
       writeEmptyMessage(NO_DATA);
@@ -134,7 +134,7 @@ final class MessageWriter {
       buffer.appendShort(origin.columnNumber());
       buffer.appendInt(PostgresType.getOid(type));
       buffer.appendShort(PostgresType.getLength(type));
-      buffer.appendInt(PostgresType.getModifier(type));
+      buffer.appendInt(modifiers[index]);
       buffer.appendShort(isBinary[index] ? 1 : 0);
     }
     endMessage();

@@ -78,8 +78,8 @@ final class Portal implements AutoCloseable {
     return savepointDepth >= session.getSavepointCount();
   }
 
-  String getSql() {
-    return statement.getSql();
+  PreparedStatement getStatement() {
+    return statement;
   }
 
   int getSize() {
@@ -112,9 +112,9 @@ final class Portal implements AutoCloseable {
     boolean usesResult = result != null || (mayStart && getParsed() != null);
     if (!usesResult) {
       StatementDescription description = statement.inferTypes(session);
-      writer.writeRowDescription(description.columns(), description.origins(), resultFormats);
+      writer.writeRowDescription(description.columns(), description.origins(), statement.getModifiers(), resultFormats);
     } else if (startStatement() instanceof StatementResult.Rows rows) {
-      writer.writeRowDescription(rows.columns(), rows.origins(), resultFormats);
+      writer.writeRowDescription(rows.columns(), rows.origins(), statement.getModifiers(), resultFormats);
     } else {
       writer.writeEmptyMessage(MessageWriter.NO_DATA);
     }
@@ -181,7 +181,7 @@ final class Portal implements AutoCloseable {
       result = session.executeStatement(requireNonNull(parsed), parameters);
       stalls.beginStatement();
       if (result instanceof StatementResult.Rows rows) {
-        statement.checkResultColumns(rows.columns());
+        statement.checkResultColumns(rows.columns(), rows.origins());
       }
     }
     return result;

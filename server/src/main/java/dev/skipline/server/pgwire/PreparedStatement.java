@@ -2,6 +2,7 @@ package dev.skipline.server.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.pgcatalog.ColumnOrigin;
 import dev.skipline.broker.session.Session;
 import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.StatementDescription;
@@ -36,6 +37,8 @@ final class PreparedStatement {
 
   private static final Set<String> BINDING_ERROR_CLASSES = Set.of("0A", "22", "42");
 
+  private static final int NO_MODIFIER = -1;
+
   private final String sql;
 
   /**
@@ -47,12 +50,17 @@ final class PreparedStatement {
   private final int[] parameterOids;
   private final DataType[] parameterTypes;
   private final boolean hasRepeatedParameter;
+  private final boolean addsRows;
   private @Nullable List<Column> firstColumns;
+
+  /** The type modifiers that describe {@link #firstColumns}. pgjdbc rounds values to their scale. */
+  private int[] modifiers = {};
 
   /** {@code parsed} is the statement of {@code sql}, or null for an empty query. */
   PreparedStatement(String sql, @Nullable ParsedStatement parsed, int[] declaredOids) {
     this.sql = sql;
     hasRepeatedParameter = parsed != null && parsed.hasRepeatedParameter();
+    addsRows = parsed != null && parsed.addsRows();
     tree = parsed == null ? null : new SoftReference<>(parsed);
     parameterOids =
         Arrays.copyOf(
@@ -64,6 +72,10 @@ final class PreparedStatement {
 
   String getSql() {
     return sql;
+  }
+
+  boolean addsRows() {
+    return addsRows;
   }
 
   /** Returns the syntax tree, parsing the text again if needed, or null for an empty query. */
@@ -108,7 +120,7 @@ final class PreparedStatement {
         parameterTypes[index] = PostgresType.toDataType(parameterOids[index]);
       }
     }
-    checkResultColumns(description.columns());
+    checkResultColumns(description.columns(), description.origins());
     return description;
   }
 
@@ -146,11 +158,30 @@ final class PreparedStatement {
     }
   }
 
-  /** Checks that {@code columns} have the names and types that the statement first had. */
-  void checkResultColumns(@Nullable List<Column> columns) {
-    if (firstColumns == null || columns == null) {
-      firstColumns = columns;
+  static int[] listModifiers(List<Column> columns) {
+    return columns.stream().mapToInt(column -> PostgresType.getModifier(column.type())).toArray();
+  }
+
+  /** Returns the type modifier of each result column, after {@link #checkResultColumns}. */
+  int[] getModifiers() {
+    return modifiers;
+  }
+
+  /** Checks that {@code columns} have the names and types with which they were first described. */
+  void checkResultColumns(@Nullable List<Column> columns, List<ColumnOrigin> origins) {
+    if (columns == null) {
+      firstColumns = null;
       return;
+    }
+    if (firstColumns == null) {
+      firstColumns = columns;
+      modifiers = listModifiers(columns);
+      for (int index = 0; index < origins.size(); index++) {
+        // The type of a computed column may depend on the values of the parameters.
+        if (parameterTypes.length > 0 && origins.get(index).isComputed()) {
+          modifiers[index] = NO_MODIFIER;
+        }
+      }
     }
     boolean isSame = firstColumns.size() == columns.size();
     for (int index = 0; isSame && index < columns.size(); index++) {
@@ -158,7 +189,9 @@ final class PreparedStatement {
       Column current = columns.get(index);
       isSame =
           first.name().equals(current.name())
-              && PostgresType.getOid(first.type()) == PostgresType.getOid(current.type());
+              && PostgresType.getOid(first.type()) == PostgresType.getOid(current.type())
+              && (modifiers[index] == NO_MODIFIER
+                  || modifiers[index] == PostgresType.getModifier(current.type()));
     }
     if (!isSame) {
       throw new ResultTypeChangedException();

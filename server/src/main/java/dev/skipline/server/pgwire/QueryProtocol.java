@@ -2,6 +2,7 @@ package dev.skipline.server.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.skipline.broker.session.Session;
 import dev.skipline.broker.session.SessionControl;
 import dev.skipline.broker.statement.ParsedStatement;
@@ -64,6 +65,9 @@ final class QueryProtocol implements AutoCloseable {
   /** The text to which the position of an error in the current message refers. */
   private String currentSql = "";
 
+  /** Whether an error in the current message would stop a load; true while that is unknown. */
+  private boolean mayAddRows;
+
   /** A Describe that is answered when the next message shows whether the portal is to be run. */
   private @Nullable Portal portalToDescribe;
 
@@ -92,6 +96,10 @@ final class QueryProtocol implements AutoCloseable {
     control.throwIfTerminated();
     control.beginMessage();
     if (isSkippingToSync && type != 'S') {
+      if (session.hasLoadSettings() && isSkippedLoad(type)) {
+        session.recordLoadAttempt();
+        session.failTransaction();
+      }
       return false;
     }
     boolean endsRequest = type == 'Q' || type == 'S' || type == 'F';
@@ -101,6 +109,7 @@ final class QueryProtocol implements AutoCloseable {
       if (type != 'E') {
         answerDeferredDescribe(null);
       }
+      mayAddRows = type == 'Q' || type == 'P' || type == 'B';
       dispatchMessage(type);
     } catch (RuntimeException | AssertionError | VirtualMachineError failure) {
       control.throwIfTerminated();
@@ -113,14 +122,64 @@ final class QueryProtocol implements AutoCloseable {
       if (session.getSavepointCount() == 0) {
         portals.forEach(Portal::close);
       }
+      if (mayAddRows) {
+        session.recordLoadAttempt();
+      }
       session.failTransaction();
       writer.writeError("ERROR", metrics.recordFailure(failure), currentSql);
     } finally {
-      currentSql = "";
-      messageMemory.setBytes(0);
-      control.endMessage();
+      endMessage();
     }
     return endsRequest;
+  }
+
+  private void endMessage() {
+    currentSql = "";
+    mayAddRows = false;
+    messageMemory.setBytes(0);
+    control.endMessage();
+  }
+
+  /** Reads a message that follows an error, and returns whether it may belong to a load. */
+  private boolean isSkippedLoad(int type) throws IOException {
+    if (type != 'Q' && type != 'P' && type != 'B' && type != 'E') {
+      return false;
+    }
+    try {
+      MessageBody body = readBody();
+      String firstField = body.readString();
+      return switch (type) {
+        case 'B' -> {
+          PreparedStatement statement = statements.find(body.readString());
+          yield statement != null && statement.addsRows();
+        }
+        case 'E' -> {
+          Portal portal = portals.find(firstField);
+          yield portal != null && portal.getStatement().addsRows();
+        }
+        default ->
+            session.parseStatements(type == 'Q' ? firstField : body.readString()).stream()
+                .anyMatch(ParsedStatement::addsRows);
+      };
+    } catch (SqlException _) {
+      return true;
+    } finally {
+      endMessage();
+    }
+  }
+
+  /** Attributes the errors of the current message to {@code statement}. */
+  private void selectStatement(PreparedStatement statement) {
+    currentSql = statement.getSql();
+    mayAddRows = statement.addsRows();
+  }
+
+  /** For text that does not parse, the session itself detects a load. */
+  private List<ParsedStatement> parseStatements(String sql) {
+    mayAddRows = false;
+    List<ParsedStatement> parsed = session.parseStatements(sql);
+    mayAddRows = parsed.stream().anyMatch(ParsedStatement::addsRows);
+    return parsed;
   }
 
   boolean hasUncommittedLoad() {
@@ -198,17 +257,21 @@ final class QueryProtocol implements AutoCloseable {
     currentSql = sql;
     statements.remove("");
     portals.remove("");
-    List<ParsedStatement> parsed = session.parseStatements(sql);
+    List<ParsedStatement> parsed = parseStatements(sql);
+    int lastLoadIndex = Lists.transform(parsed, ParsedStatement::addsRows).lastIndexOf(true);
     if (parsed.isEmpty()) {
       session.commitImplicitTransaction();
       writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
     }
     for (int index = 0; index < parsed.size(); index++) {
+      mayAddRows = index <= lastLoadIndex;
       try (Portal portal = createSimplePortal(sql, parsed.get(index))) {
         if (portal.getResultColumns() != null) {
           portal.describeResult(writer, true);
         }
         String tag = requireNonNull(portal.execute(reader, writer, Long.MAX_VALUE, false));
+        updateNamedObjects(portal);
+        // Nothing may fail after the commit.
         if (index == parsed.size() - 1) {
           session.commitImplicitTransaction();
         }
@@ -220,6 +283,8 @@ final class QueryProtocol implements AutoCloseable {
   /** PREPARE and EXECUTE share their statements with Parse and Bind messages. pg_dump uses them. */
   private Portal createSimplePortal(String sql, ParsedStatement parsed) {
     if (parsed.statement() instanceof SqlStatement.ExecutePrepared(String name, var values)) {
+      PreparedStatement prepared = statements.find(name);
+      mayAddRows |= prepared != null && prepared.addsRows();
       session.checkTransactionAccepts(parsed);
       PreparedStatement statement = statements.get(name);
       if (statement.loadParsed(session) == null) {
@@ -274,7 +339,7 @@ final class QueryProtocol implements AutoCloseable {
       // Also if parsing fails, so that a later Bind cannot run the previous statement.
       statements.remove(name);
     }
-    List<ParsedStatement> parsed = session.parseStatements(sql);
+    List<ParsedStatement> parsed = parseStatements(sql);
     if (parsed.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -289,6 +354,7 @@ final class QueryProtocol implements AutoCloseable {
   private void handleBind(MessageBody body) throws IOException {
     String portalName = body.readString();
     PreparedStatement statement = statements.get(body.readString());
+    mayAddRows = statement.addsRows();
     ParsedStatement parsed = statement.loadParsed(session);
     checkTransactionAccepts(parsed);
     List<Expression.Constant> parameters =
@@ -314,7 +380,11 @@ final class QueryProtocol implements AutoCloseable {
     body.checkEnd();
     StatementDescription cursor = isPortal ? session.describeCursor(name) : null;
     if (cursor != null) {
-      writer.writeRowDescription(cursor.columns(), cursor.origins(), FormatCodes.ALL_TEXT);
+      writer.writeRowDescription(
+          cursor.columns(),
+          cursor.origins(),
+          PreparedStatement.listModifiers(requireNonNull(cursor.columns())),
+          FormatCodes.ALL_TEXT);
       return;
     }
     if (isPortal) {
@@ -322,17 +392,17 @@ final class QueryProtocol implements AutoCloseable {
       return;
     }
     PreparedStatement statement = statements.get(name);
-    currentSql = statement.getSql();
+    selectStatement(statement);
     StatementDescription description = statement.inferTypes(session);
     writer.writeParameterDescription(statement.getParameterOids());
-    writer.writeRowDescription(description.columns(), description.origins(), FormatCodes.ALL_TEXT);
+    writer.writeRowDescription(description.columns(), description.origins(), statement.getModifiers(), FormatCodes.ALL_TEXT);
   }
 
   private void answerDeferredDescribe(@Nullable Portal portalToExecute) throws IOException {
     Portal portal = portalToDescribe;
     if (portal != null) {
       portalToDescribe = null;
-      currentSql = portal.getSql();
+      selectStatement(portal.getStatement());
       portal.describeResult(writer, portal.equals(portalToExecute));
     }
   }
@@ -344,7 +414,7 @@ final class QueryProtocol implements AutoCloseable {
     executingPortal = portals.find(name);
     answerDeferredDescribe(executingPortal);
     Portal portal = portals.get(name);
-    currentSql = portal.getSql();
+    selectStatement(portal.getStatement());
     checkTransactionAccepts(portal.getParsed());
     if (portal.getParsed() == null) {
       writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
@@ -356,6 +426,7 @@ final class QueryProtocol implements AutoCloseable {
       writer.writeEmptyMessage(MessageWriter.PORTAL_SUSPENDED);
       return;
     }
+    updateNamedObjects(portal);
     completeCommand(portal, tag);
   }
 
@@ -372,7 +443,8 @@ final class QueryProtocol implements AutoCloseable {
     writer.writeEmptyMessage(MessageWriter.CLOSE_COMPLETE);
   }
 
-  private void completeCommand(Portal portal, String tag) throws IOException {
+  /** Applies the effect of the portal's finished statement on prepared statements and portals. */
+  private void updateNamedObjects(Portal portal) {
     switch (requireNonNull(portal.getParsed()).statement()) {
       case SqlStatement.Deallocate(String name) when name != null -> {
         statements.get(name);
@@ -384,6 +456,9 @@ final class QueryProtocol implements AutoCloseable {
       case SqlStatement.RollbackToSavepoint _ -> portals.removeIf(Portal::isNewerThanLastSavepoint);
       default -> {}
     }
+  }
+
+  private void completeCommand(Portal portal, String tag) throws IOException {
     if (portal.isLoad() && !hasUncommittedLoad) {
       // A COPY stays unfinished until its transaction ends.
       hasUncommittedLoad = true;
