@@ -35,4 +35,4 @@ others before it matches keys, and Skipline followed the written form: `x IN (1)
 `round(x, 0)`, `IS DISTINCT FROM NULL` and `IS NOT NULL`, and `date_part` of a date and its cast to `timestamp`.
 
 Until N281, `quote_ident` omitted the quotes around a keyword that can name a column, such as `integer`. `has_table_privilege` of an OID that
-is no table is true, not NULL. A `USING` column of a `regclass` and an `oid` is a number. An array of names cannot be cast to `regclass[]`.
+is no table was true, not NULL, until roles were added. A `USING` column of a `regclass` and an `oid` is a number. An array of names cannot be cast to `regclass[]`.

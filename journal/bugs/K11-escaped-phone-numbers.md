@@ -17,3 +17,5 @@ well as at commas gets a cell that starts with `=`. Such fields are now quoted, 
 that splits only at semicolons, because the quote is then inside a cell. An apostrophe after each semicolon could, but would change
 harmless text such as `a;-b`. A first version quoted every semicolon, which changed the output for harmless text and failed
 `SqlCommandTest`. No spreadsheet was run.
+
+[V23](V23-parameter-and-csv-values.md) added that apostrophe, before formulas only.
