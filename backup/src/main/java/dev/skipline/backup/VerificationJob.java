@@ -6,13 +6,13 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import dev.skipline.backup.transfer.FileMover;
 import dev.skipline.backup.transfer.FileTransfers;
+import dev.skipline.backup.transfer.FileTransfers.ObjectState;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.storage.part.FileId;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -122,20 +122,23 @@ public final class VerificationJob {
       if (failure.getState() != SqlState.DATA_CORRUPTED) {
         throw failure;
       }
-      damagedKeys.add(getKey(file));
-      if (deletesDamaged) {
-        deleteFile(file);
-      }
+      recordDamage(file);
     }
     pendingFiles.remove(file.id());
     listener.addTransferredBytes(file.byteCount());
   }
 
-  private void deleteFile(LocalFile file) {
+  private void recordDamage(LocalFile file) {
     try {
-      repository.getStore().deleteObject(getKey(file));
+      ObjectState state = FileTransfers.confirmDamage(repository.getStore(), getKey(file), file);
+      if (state != ObjectState.INTACT) {
+        damagedKeys.add(getKey(file));
+      }
+      if (state == ObjectState.DAMAGED && deletesDamaged) {
+        repository.getStore().deleteObject(getKey(file));
+      }
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw SqlException.from(failure);
     }
   }
 

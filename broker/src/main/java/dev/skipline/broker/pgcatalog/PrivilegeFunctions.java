@@ -23,7 +23,6 @@ import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.sql.RelationName;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -99,10 +98,7 @@ final class PrivilegeFunctions {
     Set<User.Privilege> privileges =
         Maps.filterValues(CatalogObjects.PRIVILEGE_ROLES, name::equals).keySet();
     return name.equals("public") || !privileges.isEmpty()
-        ? new Rights(
-            new User(Grant.PUBLIC, -1, "", privileges),
-            Map.of(),
-            session.getRights().getNamespace())
+        ? session.getRights().withUser(new User(Grant.PUBLIC, -1, "", privileges))
         : session.getRights().resolveRole(name);
   }
 

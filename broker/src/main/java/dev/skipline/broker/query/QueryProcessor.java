@@ -11,6 +11,7 @@ import dev.skipline.broker.pgcatalog.UtilityFunctions;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.catalog.state.ResolvedNames;
 import dev.skipline.core.access.Rights;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -25,6 +26,7 @@ import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.View;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.operator.RowCollector;
@@ -224,10 +226,73 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       NamedRelation relation = findInSchema(candidate);
       if (relation != null) {
         recordTable(relation);
+        checkLoadTarget(
+            name,
+            candidate,
+            relation instanceof NamedRelation.Stored stored ? stored.table().schema() : null);
         return relation;
       }
     }
+    checkLoadTarget(name, name, null);
     return null;
+  }
+
+  /**
+   * Throws if {@code name}, which now denotes {@code fullName} and {@code table}, has denoted
+   * another table in a load of this transaction.
+   */
+  public void checkLoadTarget(
+      RelationName name, RelationName fullName, @Nullable TableSchema table) {
+    LoadTargets targets = environment.getLoadTargets();
+    if (!targets.isEmpty()) {
+      targets.checkTable(createTargetKey(name), table);
+      targets.checkTable(createTargetKey(fullName), table);
+    }
+  }
+
+  private LoadTargets.Key createTargetKey(RelationName name) {
+    return new LoadTargets.Key(
+        name,
+        name.schema() != null
+            ? List.of()
+            : statement
+                .getSettings()
+                .getSearchPath()
+                .resolveSchemas(getUser().name(), _ -> true)
+                .schemas());
+  }
+
+  /**
+   * Returns the table of a COPY or INSERT, or throws; see {@link LoadTargets}.
+   *
+   * @param tableId if not null, it selects the table instead of {@code name}
+   */
+  public TableSchema getLoadTarget(
+      RelationName name, List<String> columnNames, @Nullable Long tableId) {
+    TableSchema table =
+        environment.getLoadTargets().findTable(createTargetKey(name), columnNames, snapshot);
+    if (tableId != null && (table == null || table.id() != tableId)) {
+      table = snapshot.findTable(tableId);
+      if (table == null) {
+        throw SqlException.of(
+            SqlState.UNDEFINED_TABLE, "table \"%s\" with ID %d was dropped", name, tableId);
+      }
+    }
+    if (table == null) {
+      return getTable(name);
+    }
+    getRights().checkSchemaUsage(snapshot.getNamespace().getSchemaName(table.name()));
+    return table;
+  }
+
+  /** Makes {@code name} denote {@code table} in the later statements of the transaction. */
+  public void addLoadTarget(RelationName name, TableSchema table) {
+    environment.getLoadTargets().addTable(createTargetKey(name), table);
+    environment
+        .getLoadTargets()
+        .addTable(
+            createTargetKey(RelationName.ofStoredName(table.name(), snapshot.getNamespace())),
+            table);
   }
 
   private void recordTable(NamedRelation relation) {
@@ -260,7 +325,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     ComputedTable computed = environment.getComputedTables().get(name);
     if (computed != null) {
       return new NamedRelation.Computed(
-          name, computed.columns(), () -> readComputedTable(computed));
+          name, computed.columns(), reader -> readComputedTable(computed, reader));
     }
     Namespace namespace = snapshot.getNamespace();
     if (!name.isStorable(namespace)) {
@@ -272,7 +337,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       return new NamedRelation.StoredView(name, view, text, namespace);
     }
     Table table = snapshot.getTables().get(name.getStoredName());
-    return table != null ? new NamedRelation.Stored(name, table) : findMaterializedView(name);
+    return table != null ? new NamedRelation.Stored(name, table) : findProjection(name);
   }
 
   private ViewText parseView(View view) {
@@ -280,12 +345,16 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     return SqlParser.parseViewText(view.queryText());
   }
 
-  private @Nullable NamedRelation findMaterializedView(RelationName name) {
+  /** As in PostgreSQL and {@link CatalogObjects}, an index hides the relations of later schemas. */
+  private @Nullable NamedRelation findProjection(RelationName name) {
+    String storedName = name.getStoredName();
     for (Table table : snapshot.getTables().values()) {
       for (Projection projection : table.schema().projections()) {
-        if (projection instanceof Projection.Rollup rollup
-            && rollup.name().equals(name.getStoredName())) {
-          return new NamedRelation.MaterializedView(name, table, rollup);
+        if (projection.name().equals(storedName)) {
+          if (projection instanceof Projection.Rollup rollup) {
+            return new NamedRelation.MaterializedView(name, table, rollup);
+          }
+          throw SqlException.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is an index", name);
         }
       }
     }
@@ -328,10 +397,10 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     statement.getContext().getStatistics().markRestricted();
   }
 
-  private Batch readComputedTable(ComputedTable table) {
+  private Batch readComputedTable(ComputedTable table, Rights reader) {
     Batch rows =
         RowCollector.buildBatch(
-            Lists.transform(table.columns(), Column::type), table.source().apply(this));
+            Lists.transform(table.columns(), Column::type), table.source().apply(this, reader));
     TaskMemory.retainBytes(rows.estimateBytes());
     return rows;
   }
@@ -341,7 +410,18 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     return functions.computeIfAbsent(name, this::createFunction);
   }
 
+  /** Implements {@code table_id}. An older broker would refuse the COPY option that takes it. */
+  private @Nullable Long findTableId(String name) {
+    return snapshot.getFeatureLevel() < ResolvedNames.FEATURE_LEVEL
+        ? null
+        : Long.valueOf(getTable(SqlParser.parseRelationName(name)).id());
+  }
+
   private @Nullable BrokerFunction createFunction(String name) {
+    if (name.equals("table_id")) {
+      return BrokerFunction.of(
+          DataType.BIGINT, arguments -> findTableId(arguments.getText(0)), DataType.TEXT);
+    }
     BrokerFunction function =
         environment.findSessionFunction(name, statement, searchPath, statementTime);
     if (function == null) {

@@ -8,6 +8,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,15 @@ public record Authorization(
 
   public List<Requirement> listRequirements() {
     return requireNonNullElse(requirements, List.of());
+  }
+
+  public Authorization withRequirement(Requirement requirement) {
+    return new Authorization(
+        userName,
+        userId,
+        privilege,
+        roleName,
+        Stream.concat(listRequirements().stream(), Stream.of(requirement)).distinct().toList());
   }
 
   /** Returns the rights of the acting role, or throws unless they allow the change. */
