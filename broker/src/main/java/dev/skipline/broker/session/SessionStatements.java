@@ -1,5 +1,6 @@
 package dev.skipline.broker.session;
 
+import java.util.function.UnaryOperator;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.query.LoadTargets;
 import dev.skipline.broker.query.QueryEnvironment;
@@ -31,8 +32,12 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
   private final SqlSession session;
   private final SessionManager manager;
   private final Transaction transaction;
+  private final UnaryOperator<SharedSnapshot> snapshotChooser;
 
-  SessionStatements(SqlSession session, Transaction transaction) {
+  /** {@code snapshotChooser} implements {@link #chooseSnapshot}. */
+  SessionStatements(
+      SqlSession session, Transaction transaction, UnaryOperator<SharedSnapshot> snapshotChooser) {
+    this.snapshotChooser = snapshotChooser;
     this.session = session;
     manager = session.manager;
     this.transaction = transaction;
@@ -83,7 +88,7 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
 
   @Override
   public SharedSnapshot chooseSnapshot(SharedSnapshot latest) {
-    return transaction.chooseSnapshot(latest);
+    return snapshotChooser.apply(latest);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.skipline.broker.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.statement.SharedSnapshot;
 import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.QueryContext;
@@ -93,7 +94,7 @@ final class SqlSession implements Session {
     cursors = new SessionCursors(control::suspendResults);
     database = manager.database.openSession(control::terminateSession);
     this.transaction = new Transaction(settings, cursors, database);
-    statements = new SessionStatements(this, transaction);
+    statements = new SessionStatements(this, transaction, transaction::chooseSnapshot);
   }
 
   @Override
@@ -395,10 +396,11 @@ final class SqlSession implements Session {
     }
     if (setting.selectsRole() && value != null && !value.equals(setting.getDefaultValue())) {
       Settings settings = transaction.getSettings().withValue(setting, value);
+      // As in PostgreSQL, SET does not fix the transaction's snapshot.
       try (RunningStatement statement =
-          statements.startStatement("SET ROLE", List.of(), 0, settings)) {
+          new SessionStatements(this, transaction, SharedSnapshot::addReference)
+              .startStatement("SET ROLE", List.of(), 0, settings)) {
         statement.logOnlyFailure();
-        statement.ignoreTransactionSnapshot();
         var _ =
             statement.runStep(() -> {
               transaction.stageDefinition(statement.getContext());

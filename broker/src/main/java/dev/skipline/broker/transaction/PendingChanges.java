@@ -57,7 +57,7 @@ final class PendingChanges {
    *
    * @param isRepeated whether an earlier attempt of the transaction has committed it
    */
-  private record StagedLoad(long tableId, LoadSettings settings, boolean isRepeated) {}
+  private record StagedLoad(long tableId, LoadSettings settings, int inputCount, boolean isRepeated) {}
 
   private record Definition(Consumer<QueryContext> action, long loadVersion) {}
 
@@ -154,7 +154,7 @@ final class PendingChanges {
           // A failure ends the load too, so only a rollback to a mark before it can succeed.
           stagedLoads.add(
               new StagedLoad(
-                  pending.table.id(), pending.settings, database.getStagedCount() == stagedCount));
+                  pending.table.id(), pending.settings, pending.inputCount, database.getStagedCount() == stagedCount));
           loadsByTable.remove(pending.table.id());
           pending.load.close();
         }
@@ -239,11 +239,17 @@ final class PendingChanges {
     }
   }
 
+  /** Returns the number of COPY and INSERT statements that have joined a load. */
+  int getInputCount() {
+    return stagedLoads.stream().mapToInt(StagedLoad::inputCount).sum() + countPendingInputs();
+  }
+
+  private int countPendingInputs() {
+    return loadsByTable.values().stream().mapToInt(pending -> pending.inputCount).sum();
+  }
+
   Mark createMark() {
-    return new Mark(
-        database.getStagedCount(),
-        stagedLoads.size(),
-        loadsByTable.values().stream().mapToInt(pending -> pending.inputCount).sum());
+    return new Mark(database.getStagedCount(), stagedLoads.size(), countPendingInputs());
   }
 
   /** Discards the changes after {@code mark}, and returns the settings of the discarded loads. */

@@ -1,5 +1,6 @@
 package dev.skipline.broker.transaction;
 
+import com.google.common.collect.Range;
 import dev.skipline.broker.query.LoadTargets;
 import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.broker.settings.Setting;
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The transactional state of a session: its settings, savepoints and uncommitted changes. */
 public final class Transaction {
+
+  /**
+   * In autocommit mode, drivers end a request after this many statements of a batch: psqlODBC and
+   * psycopg2 after 100, and pgjdbc after 255.
+   */
+  private static final Range<Integer> SPLIT_BATCH_INPUT_COUNTS = Range.closed(100, 256);
 
   /** The settings that remain after COMMIT, and those in effect, which include SET LOCAL. */
   private record SettingState(
@@ -83,7 +90,13 @@ public final class Transaction {
   /** The settings of the latest COPY or INSERT since the last load ended; null without one. */
   private @Nullable LoadSettings attemptedLoad;
 
+  /** The settings of the previous transaction's load, if that may be the first part of a batch. */
+  private @Nullable LoadSettings splitBatch;
+
   private @Nullable Instant startTime;
+
+  /** Whether a statement has taken a snapshot. */
+  private boolean hasQuery;
 
   /** What every statement of a REPEATABLE READ transaction reads, from the first on. */
   private @Nullable SharedSnapshot snapshot;
@@ -132,6 +145,7 @@ public final class Transaction {
 
   /** Returns a reference to what a statement reads, given the {@code latest} snapshot. */
   public SharedSnapshot chooseSnapshot(SharedSnapshot latest) {
+    hasQuery = true;
     if (snapshot == null && isRepeatableRead()) {
       snapshot = latest.addReference();
     }
@@ -256,6 +270,17 @@ public final class Transaction {
     database.stageChanges(Long.MAX_VALUE, () -> database.changeSchema(erasure, context));
   }
 
+  /** Stages the drop of temporary tables, after {@link #stageDefinition}. */
+  public void stageTemporaryDrops(List<Long> tableIds, QueryContext context) {
+    hasMetadataChange |= !tableIds.isEmpty();
+    beginChange();
+    stageLoads(tableIds::contains, context);
+    database.stageChanges(
+        Long.MAX_VALUE,
+        () ->
+            tableIds.forEach(id -> database.changeSchema(new SchemaChange.DropTable(id), context)));
+  }
+
   /** Lets the next snapshot include the pending definition. */
   public void stageDefinition(QueryContext context) {
     changes.stageDefinition(context);
@@ -319,6 +344,17 @@ public final class Transaction {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
+    if (setting == Setting.TRANSACTION_READ_ONLY
+        && (hasQuery || savepoints.getCount() > 0)
+        && settings.effective.isEnabled(setting)
+        && !settings.effective.withValue(setting, newValue).isEnabled(setting)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "transaction read-write mode must be set before any query or savepoint");
+    }
+    if (setting == Setting.LOAD_ID) {
+      splitBatch = null;
+    }
     boolean lasts =
         !local
             && setting != Setting.TRANSACTION_READ_ONLY
@@ -361,8 +397,12 @@ public final class Transaction {
   }
 
   public void beginBlock() {
+    // A later change of a default applies to the next transaction.
+    setValue(
+        Setting.TRANSACTION_READ_ONLY,
+        settings.effective.getValue(Setting.TRANSACTION_READ_ONLY),
+        true);
     if (snapshot == null) {
-      // A later change of the default applies to the next transaction.
       setValue(
           Setting.TRANSACTION_ISOLATION,
           settings.effective.getValue(Setting.TRANSACTION_ISOLATION),
@@ -387,8 +427,19 @@ public final class Transaction {
    */
   public TableLoad joinLoad(TableSchema table, List<Column> columns, Settings statementSettings) {
     LoadSettings loadSettings = LoadSettings.of(statementSettings);
+    checkNotSplitBatch();
     settings.effectiveGuard.checkLoad(loadSettings);
     return changes.joinLoad(table, columns, loadSettings);
+  }
+
+  /** The rest of a batch would lack its load settings, so a retry would add those rows again. */
+  private void checkNotSplitBatch() {
+    if (splitBatch != null && status == TransactionStatus.IDLE) {
+      attemptedLoad = splitBatch;
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the driver seems to have split a batch: its first part has committed as a load and used up the load settings; drop or replace that load and send the batch with autocommit off, or RESET skipline.load_id before another load");
+    }
   }
 
   /** Commits the changes, and returns the load version unless they are one definition. */
@@ -402,7 +453,13 @@ public final class Transaction {
    */
   public void end(boolean keepsSettings) {
     List<LoadSettings> loads = changes.listLoadSettings();
+    splitBatch = null;
     if (keepsSettings && !loads.isEmpty()) {
+      if (status == TransactionStatus.IDLE
+          && !loads.getLast().values().isEmpty()
+          && SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount())) {
+        splitBatch = loads.getLast();
+      }
       defaults = LoadSettings.clearValues(defaults, LoadSettings.EMPTY);
       committed = settings;
       for (LoadSettings load : new LinkedHashSet<>(loads)) {
@@ -418,6 +475,7 @@ public final class Transaction {
     savepoints.clear();
     cursors.endTransaction(keepsSettings);
     hasImplicitChange = false;
+    hasQuery = false;
     hasMetadataChange = false;
     hasSavepointFailure = false;
     releaseSnapshot();

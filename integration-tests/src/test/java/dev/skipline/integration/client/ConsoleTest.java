@@ -440,7 +440,9 @@ class ConsoleTest {
             const canvas = document.querySelector('#plot canvas');
             const area = document.querySelector('.u-over');
             const x = Math.round((area.offsetLeft + arguments[0] * area.offsetWidth) * devicePixelRatio);
-            const pixels = canvas.getContext('2d').getImageData(x, 0, 1, canvas.height).data;
+            const column = new OffscreenCanvas(1, canvas.height).getContext('2d');
+            column.drawImage(canvas, -x, 0);
+            const pixels = column.getImageData(0, 0, 1, canvas.height).data;
             return pixels.some((red, index) => index % 4 === 0 && pixels[index + 2] - red > 100 && pixels[index + 3] > 100)\
             """,
             fraction));

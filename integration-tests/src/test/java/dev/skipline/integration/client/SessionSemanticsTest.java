@@ -247,4 +247,23 @@ class SessionSemanticsTest {
     assertThat(cluster.queryRows("SELECT has_table_privilege(987654, 'SELECT') IS NULL"))
         .containsExactly("t");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO subnets VALUES ($1) | E:22P02
+          SELECT 1 FROM subnets WHERE subnet = $1 | C:SELECT 0
+          SELECT 1 FROM subnets WHERE subnet >>= $1 | C:SELECT 0
+          """)
+  void describedCidrParameterIsNotMasked(String sql, String expected) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("CREATE TEMP TABLE subnets (subnet cidr)");
+      client.sendParse("", sql);
+      client.sendMessage('D', "S");
+      client.sendValues("192.168.1.7/24");
+      assertThat(client.synchronize()).endsWith(expected + " Z:I");
+    }
+  }
 }

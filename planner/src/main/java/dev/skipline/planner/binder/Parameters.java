@@ -184,6 +184,9 @@ public final class Parameters {
           ? type
           : DataType.ofArray(removeModifiers(elementType));
     }
+    if (type.equals(DataType.CIDR)) {
+      return type;
+    }
     return type.kind() == TypeKind.DECIMAL || type.kind() == TypeKind.WIDE_DECIMAL
         ? DataType.NUMERIC
         : DataType.of(type.kind());
