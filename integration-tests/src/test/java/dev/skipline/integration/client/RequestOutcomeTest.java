@@ -141,7 +141,7 @@ class RequestOutcomeTest {
       client.runQuery("SET default_transaction_isolation = 'repeatable read'");
       assertThat(client.runQuery("SELECT 1; DISCARD TEMP; TABLE scratch")).endsWith("E:42P01 Z:I");
       client.runQuery("SET default_transaction_read_only = on");
-      assertThat(client.runQuery("DISCARD ALL")).endsWith("C:DISCARD ALL Z:I");
+      assertThat(client.runQuery("DISCARD ALL")).endsWith("C:DISCARD ALL S Z:I");
       assertThat(client.runQuery("TABLE scratch")).isEqualTo("E:42P01 Z:I");
     }
     assertThat(cluster.queryRows("SELECT id FROM outcome_rows")).containsExactly("7");
@@ -238,7 +238,7 @@ class RequestOutcomeTest {
       assertThat(
               client.runQuery(
                   "BEGIN; SET default_transaction_read_only = off; TRUNCATE outcome_rows"))
-          .endsWith("E:25006 Z:E");
+          .endsWith("E:25006 S Z:E");
       client.runQuery("ROLLBACK");
       assertThat(
               client.runQuery(

@@ -145,7 +145,7 @@ public final class Parameters {
     int number = value.type().equals(DataType.UNKNOWN) ? findNumber(value) : 0;
     DataType inferred = number > 0 ? types.get(number - 1) : DataType.UNKNOWN;
     if (!inferred.equals(DataType.UNKNOWN)
-        && !removeModifiers(inferred).equals(removeModifiers(type))) {
+        && !getParameterType(inferred).equals(getParameterType(type))) {
       throw SqlException.of(
           SqlState.AMBIGUOUS_PARAMETER,
           "inconsistent types deduced for parameter $%d: %s versus %s",
@@ -172,8 +172,13 @@ public final class Parameters {
     if (number > 0 && types.get(number - 1).equals(DataType.UNKNOWN)) {
       types.set(
           number - 1,
-          stringTypes.getOrDefault(number, StringType.TEXT).applyTo(removeModifiers(type)));
+          stringTypes.getOrDefault(number, StringType.TEXT).applyTo(getParameterType(type)));
     }
+  }
+
+  /** As an inet, the value for a cidr would lose its host bits instead of being refused. */
+  private static DataType getParameterType(DataType targetType) {
+    return targetType.equals(DataType.CIDR) ? targetType : removeModifiers(targetType);
   }
 
   /** A value compared with a numeric(p,s) or varchar(n) column must not be rounded or refused. */
@@ -183,9 +188,6 @@ public final class Parameters {
       return elementType.equals(DataType.OID)
           ? type
           : DataType.ofArray(removeModifiers(elementType));
-    }
-    if (type.equals(DataType.CIDR)) {
-      return type;
     }
     return type.kind() == TypeKind.DECIMAL || type.kind() == TypeKind.WIDE_DECIMAL
         ? DataType.NUMERIC
