@@ -1,11 +1,10 @@
 package dev.skipline.sql;
 
-import java.util.stream.Stream;
-import dev.skipline.core.type.DataType;
-import dev.skipline.core.type.TextFormat;
 import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TextFormat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses SQL text in one pass. journal/sql-parser.md explains why it is not a library. */

@@ -3,7 +3,6 @@ package dev.skipline.broker.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import com.google.common.primitives.Bytes;
 import dev.skipline.broker.settings.SettingValues;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -128,7 +127,13 @@ final class CopyFormat {
 
   /** Like {@link #writeField}, with ESCAPE_FORMULAS, which may double the length of the text. */
   int writeText(
-      byte[] text, int start, int end, boolean isText, boolean forceQuoted, byte[] line, int position) {
+      byte[] text,
+      int start,
+      int end,
+      boolean isText,
+      boolean forceQuoted,
+      byte[] line,
+      int position) {
     byte[] escaped =
         escapesFormulas ? SpreadsheetText.escapeFormulas(text, start, end, isText) : null;
     return escaped == null

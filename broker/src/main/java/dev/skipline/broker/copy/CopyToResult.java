@@ -112,7 +112,13 @@ public final class CopyToResult implements StatementResult.CopyOut {
               && SpreadsheetText.isFormula(block.getBytes(), start, start + length))) {
         position =
             format.writeText(
-                block.getBytes(), start, start + length, mayHoldFormula[column], forceQuoted[column], line, position);
+                block.getBytes(),
+                start,
+                start + length,
+                mayHoldFormula[column],
+                forceQuoted[column],
+                line,
+                position);
       } else {
         position = block.copyField(field, line, position);
       }
@@ -123,7 +129,9 @@ public final class CopyToResult implements StatementResult.CopyOut {
 
   /** Makes room for a line whose fields have {@code textLength} bytes before encoding. */
   private void reserveLine(int textLength) {
-    long length = (format.escapesFormulas ? 4L : 2L) * textLength + columns.size() * (format.nullText.length + 5L);
+    long length =
+        (format.escapesFormulas ? 4L : 2L) * textLength
+            + columns.size() * (format.nullText.length + 5L);
     line = ByteArrays.grow(line, Math.toIntExact(length + TextBlock.PADDING_BYTES), 0);
   }
 

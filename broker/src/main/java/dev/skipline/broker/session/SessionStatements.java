@@ -1,6 +1,5 @@
 package dev.skipline.broker.session;
 
-import java.util.function.UnaryOperator;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.query.LoadTargets;
 import dev.skipline.broker.query.QueryEnvironment;
@@ -25,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the statements of one session, and connects them to it and to its broker. */

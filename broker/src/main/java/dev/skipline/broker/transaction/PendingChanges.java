@@ -57,7 +57,8 @@ final class PendingChanges {
    *
    * @param isRepeated whether an earlier attempt of the transaction has committed it
    */
-  private record StagedLoad(long tableId, LoadSettings settings, int inputCount, boolean isRepeated) {}
+  private record StagedLoad(
+      long tableId, LoadSettings settings, int inputCount, boolean isRepeated) {}
 
   private record Definition(Consumer<QueryContext> action, long loadVersion) {}
 
@@ -154,7 +155,10 @@ final class PendingChanges {
           // A failure ends the load too, so only a rollback to a mark before it can succeed.
           stagedLoads.add(
               new StagedLoad(
-                  pending.table.id(), pending.settings, pending.inputCount, database.getStagedCount() == stagedCount));
+                  pending.table.id(),
+                  pending.settings,
+                  pending.inputCount,
+                  database.getStagedCount() == stagedCount));
           loadsByTable.remove(pending.table.id());
           pending.load.close();
         }

@@ -3,7 +3,6 @@ package dev.skipline.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.primitives.Bytes;
 import dev.skipline.core.type.SpreadsheetText;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.IOException;

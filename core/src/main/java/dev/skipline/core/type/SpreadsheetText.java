@@ -2,8 +2,8 @@ package dev.skipline.core.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Recognizes the CSV fields that a spreadsheet could run as a function or link. */
 public final class SpreadsheetText {

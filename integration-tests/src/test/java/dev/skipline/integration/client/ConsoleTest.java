@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import org.openqa.selenium.Rectangle;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.skipline.integration.CommandResult;
 import dev.skipline.integration.TestCluster;
 import java.io.File;
@@ -26,9 +23,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -380,7 +380,16 @@ class ConsoleTest {
       browser.executeCdpCommand(
           "Input.dispatchMouseEvent",
           Map.of(
-              "type", type, "x", button.x + 5, "y", button.y + 5, "button", "left", "clickCount", 2));
+              "type",
+              type,
+              "x",
+              button.x + 5,
+              "y",
+              button.y + 5,
+              "button",
+              "left",
+              "clickCount",
+              2));
     }
     awaitText("#summary", "INSERT 0 1");
     assertThat(cluster.queryRows("SELECT count(*) FROM submissions")).containsExactly("1");
@@ -390,7 +399,16 @@ class ConsoleTest {
       browser.executeCdpCommand(
           "Input.dispatchKeyEvent",
           Map.of(
-              "type", "rawKeyDown", "key", "Enter", "windowsVirtualKeyCode", 13, "modifiers", 2, "autoRepeat", isRepeat));
+              "type",
+              "rawKeyDown",
+              "key",
+              "Enter",
+              "windowsVirtualKeyCode",
+              13,
+              "modifiers",
+              2,
+              "autoRepeat",
+              isRepeat));
       awaitText("#summary", "INSERT 0 1");
     }
     assertThat(cluster.queryRows("SELECT count(*) FROM submissions")).containsExactly("2");

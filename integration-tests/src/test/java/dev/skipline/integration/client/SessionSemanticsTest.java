@@ -2,7 +2,6 @@ package dev.skipline.integration.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Untyped parameters, isolation levels and cursors behave as in PostgreSQL. */
 @Timeout(120)

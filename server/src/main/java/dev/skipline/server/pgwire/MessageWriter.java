@@ -117,7 +117,10 @@ final class MessageWriter {
 
   /** Writes RowDescription, or NoData if {@code columns} is null. */
   void writeRowDescription(
-      @Nullable List<Column> columns, List<ColumnOrigin> origins, int[] modifiers, FormatCodes formats)
+      @Nullable List<Column> columns,
+      List<ColumnOrigin> origins,
+      int[] modifiers,
+      FormatCodes formats)
       throws IOException {
     if (columns == null) {
       writeEmptyMessage(NO_DATA);

@@ -112,9 +112,11 @@ final class Portal implements AutoCloseable {
     boolean usesResult = result != null || (mayStart && getParsed() != null);
     if (!usesResult) {
       StatementDescription description = statement.inferTypes(session);
-      writer.writeRowDescription(description.columns(), description.origins(), statement.getModifiers(), resultFormats);
+      writer.writeRowDescription(
+          description.columns(), description.origins(), statement.getModifiers(), resultFormats);
     } else if (startStatement() instanceof StatementResult.Rows rows) {
-      writer.writeRowDescription(rows.columns(), rows.origins(), statement.getModifiers(), resultFormats);
+      writer.writeRowDescription(
+          rows.columns(), rows.origins(), statement.getModifiers(), resultFormats);
     } else {
       writer.writeEmptyMessage(MessageWriter.NO_DATA);
     }

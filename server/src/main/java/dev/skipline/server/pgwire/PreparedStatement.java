@@ -53,7 +53,9 @@ final class PreparedStatement {
   private final boolean addsRows;
   private @Nullable List<Column> firstColumns;
 
-  /** The type modifiers that describe {@link #firstColumns}. pgjdbc rounds values to their scale. */
+  /**
+   * The type modifiers that describe {@link #firstColumns}. pgjdbc rounds values to their scale.
+   */
   private int[] modifiers = {};
 
   /** {@code parsed} is the statement of {@code sql}, or null for an empty query. */

@@ -395,7 +395,11 @@ final class QueryProtocol implements AutoCloseable {
     selectStatement(statement);
     StatementDescription description = statement.inferTypes(session);
     writer.writeParameterDescription(statement.getParameterOids());
-    writer.writeRowDescription(description.columns(), description.origins(), statement.getModifiers(), FormatCodes.ALL_TEXT);
+    writer.writeRowDescription(
+        description.columns(),
+        description.origins(),
+        statement.getModifiers(),
+        FormatCodes.ALL_TEXT);
   }
 
   private void answerDeferredDescribe(@Nullable Portal portalToExecute) throws IOException {
