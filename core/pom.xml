@@ -42,5 +42,10 @@
       <artifactId>fastutil</artifactId>
       <version>8.5.18</version>
     </dependency>
+    <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+      <version>5.0.0</version>
+    </dependency>
   </dependencies>
 </project>

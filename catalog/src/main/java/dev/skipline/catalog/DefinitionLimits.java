@@ -1,5 +1,11 @@
 package dev.skipline.catalog;
 
+import dev.skipline.core.access.DefaultAccess;
+import dev.skipline.core.access.ObjectAccess;
+import dev.skipline.core.access.AccessControl;
+import dev.skipline.core.schema.Namespace;
+import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -18,19 +24,26 @@ import java.util.stream.Stream;
  * Bounds the definitions in the catalog. Every member and broker keeps them in its heap, and a
  * snapshot that exceeds one message can be neither marked nor read. Thread-safe.
  */
-final class DefinitionLimits {
+public final class DefinitionLimits {
   private static final int MAX_PROJECTION_BYTES = 512 << 10;
   private static final int MAX_TOTAL_BYTES = 128 << 20;
 
+  /** What a change that adds no definition may add beyond the limit, such as a REVOKE. */
+  private static final int MAX_INCIDENTAL_BYTES = 64 << 10;
+
+  /** The encoded size of a grant or a comment without its text. */
+  private static final int ENTRY_BYTES = 24;
+
   /** By identity, since a state shares its unchanged definitions with its predecessor. */
-  private static final LoadingCache<Record, Integer> ENCODED_SIZES =
-      CacheBuilder.newBuilder()
-          .weakKeys()
-          .build(CacheLoader.from(definition -> CatalogCodec.encodeRecord(definition).length));
+  private static final LoadingCache<Record, Long> ENCODED_SIZES =
+      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(DefinitionLimits::measureBytes));
 
   private DefinitionLimits() {}
 
-  /** Throws PROGRAM_LIMIT_EXCEEDED if {@code change} adds too much to {@code state}. */
+  /**
+   * Throws PROGRAM_LIMIT_EXCEEDED if {@code change} itself is too large for {@code state}. This
+   * early check on the broker sees neither concurrent changes nor what a change expands to.
+   */
   static void checkChange(CatalogState state, SchemaChange change) {
     if (!addsDefinition(change)) {
       return;
@@ -45,11 +58,34 @@ final class DefinitionLimits {
           MAX_PROJECTION_BYTES >> 10);
     }
     if (countDefinitionBytes(state) + addedBytes > MAX_TOTAL_BYTES) {
-      throw SqlException.of(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the definitions of all tables, views, comments, users and settings may take %d MiB; drop some, or purge dropped tables",
-          MAX_TOTAL_BYTES >> 20);
+      throw createSizeError(MAX_TOTAL_BYTES);
     }
+  }
+
+  /**
+   * Throws PROGRAM_LIMIT_EXCEEDED if {@code changes}, which lead from {@code before} to {@code
+   * after}, add too much.
+   *
+   * @param availableBytes lowers the limit on a small heap
+   */
+  public static void checkGrowth(
+      CatalogState before, CatalogState after, List<SchemaChange> changes, long availableBytes) {
+    long maxBytes = Math.min(MAX_TOTAL_BYTES, availableBytes);
+    long byteCount = countDefinitionBytes(after);
+    if (byteCount > maxBytes
+        && byteCount - countDefinitionBytes(before)
+            > (changes.stream().anyMatch(DefinitionLimits::addsDefinition)
+                ? 0
+                : MAX_INCIDENTAL_BYTES)) {
+      throw createSizeError(maxBytes);
+    }
+  }
+
+  private static SqlException createSizeError(long maxBytes) {
+    return SqlException.of(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "the definitions of all tables, views, comments, users, grants and settings may take %d MiB; drop some, or purge dropped tables",
+        maxBytes >> 20);
   }
 
   private static boolean addsDefinition(SchemaChange change) {
@@ -60,6 +96,8 @@ final class DefinitionLimits {
           !grants.clause().action().isRevocation();
       case SchemaChange.ChangeAccess(AccessChange.ChangeDefaultGrants grants) ->
           !grants.clause().action().isRevocation();
+      case SchemaChange.ChangeAccess(AccessChange.ChangeMembership membership) ->
+          !membership.action().isRevocation();
       case SchemaChange.AlterProfile profile -> !profile.defaults().isEmpty();
       case SchemaChange.CommentOnRelation comment -> comment.comment() != null;
       case SchemaChange.CommentOnSchema comment -> comment.comment() != null;
@@ -76,12 +114,44 @@ final class DefinitionLimits {
   }
 
   private static long countDefinitionBytes(CatalogState state) {
-    return Streams.<Record>concat(
+    Namespace namespace = state.namespace();
+    AccessControl access = namespace.access();
+    Stream<Record> definitions =
+        Streams.concat(
             state.tables().values().stream().map(Table::schema),
             state.retained().streamDroppedTables(),
             state.users().values().stream(),
-            Stream.of(state.workloads(), state.namespace()))
-        .mapToLong(ENCODED_SIZES::getUnchecked)
-        .sum();
+            namespace.views().values().stream(),
+            access.relations().values().stream(),
+            access.schemas().values().stream(),
+            access.defaults().stream().map(DefaultAccess::access),
+            Stream.of(state.workloads(), access.database()));
+    Stream<String> texts =
+        Streams.concat(
+            namespace.schemas().stream(),
+            namespace.droppedSchemas().stream(),
+            namespace.views().keySet().stream(),
+            namespace.schemaComments().values().stream(),
+            namespace.relationComments().values().stream()
+                .flatMap(comments -> comments.values().stream()));
+    return definitions.mapToLong(ENCODED_SIZES::getUnchecked).sum()
+        + texts.mapToLong(text -> ENTRY_BYTES + countBytes(text)).sum();
+  }
+
+  private static int countBytes(String text) {
+    return text.getBytes(UTF_8).length;
+  }
+
+  /** The grants of one object may be too many to encode at each change. */
+  private static long measureBytes(Record definition) {
+    return definition instanceof ObjectAccess access
+        ? access
+            .streamGrants()
+            .mapToLong(grant ->
+                ENTRY_BYTES
+                    + countBytes(grant.grantee())
+                    + countBytes(grant.grantor()))
+            .sum()
+        : CatalogCodec.encodeRecord(definition).length;
   }
 }

@@ -10,6 +10,7 @@ final class DropTableEditor {
   private DropTableEditor() {}
 
   static void applyChange(StateEditor editor, SchemaChange.DropTable change) {
+    TrialLimits.checkTime();
     Table table = editor.getTable(change.tableId());
     TableSchema schema = table.schema();
     ViewGraph views = new ViewGraph(editor);

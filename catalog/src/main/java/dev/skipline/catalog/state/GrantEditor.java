@@ -1,5 +1,12 @@
 package dev.skipline.catalog.state;
 
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Maps;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.LinkedHashSet;
+import java.util.Collection;
+import java.util.ArrayList;
 import com.google.common.collect.Iterables;
 import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.access.AccessControl;
@@ -24,7 +31,18 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies GRANT and REVOKE with PostgreSQL's rules for grantors and grant options. */
-record GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
+final class GrantEditor {
+  private final StateEditor editor;
+  private final AccessChange.GrantClause clause;
+  private final Set<String> grantees;
+  private boolean hasCheckedGrantees;
+
+  GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
+    this.editor = editor;
+    this.clause = clause;
+    grantees = new LinkedHashSet<>(clause.grantees());
+  }
+
   void changeGrants(Securable object) {
     OwnerEditor owners = new OwnerEditor(editor);
     owners.checkExists(object);
@@ -34,18 +52,13 @@ record GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
         clause.permissions().stream()
             .collect(
                 Collectors.groupingBy(Permission::columnId, TreeMap::new, Collectors.toList()));
-    for (List<Permission> permissions : byColumn.values()) {
-      String grantor = chooseGrantor(access, permissions);
-      List<Permission> grantable = listGrantable(access, grantor, permissions);
-      // PostgreSQL only warns, which lets a REVOKE appear to succeed.
-      if (grantable.isEmpty() || (!clause.isAll() && grantable.size() < permissions.size())) {
-        throw SqlException.of(
-            SqlState.INSUFFICIENT_PRIVILEGE,
-            "permission denied for %s: role \"%s\" lacks a grant option",
-            object,
-            editor.getActor().getUser().name());
-      }
-      access = applyClause(access, grantor, grantable);
+    Rights actor = editor.getActor();
+    List<Permission> objectPermissions = byColumn.remove(Permission.WHOLE_OBJECT);
+    if (objectPermissions != null) {
+      access = changePermissions(actor, object, access, objectPermissions);
+    }
+    if (!byColumn.isEmpty()) {
+      access = changeColumns(actor, object, access, byColumn);
     }
     if (object.kind() == Securable.Kind.DATABASE
         && access.getGrants(Grant.PUBLIC).stream()
@@ -55,6 +68,47 @@ record GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
           "revoking CONNECT from PUBLIC is not supported; use ALTER ROLE ... NOLOGIN");
     }
     owners.putAccess(object, access);
+  }
+
+  /** A column's grants depend only on each other and on those of the whole object. */
+  private ObjectAccess changeColumns(
+      Rights actor, Securable object, ObjectAccess access, Map<Integer, List<Permission>> byColumn) {
+    Map<Integer, List<Grant>> grantsByColumn =
+        access.streamGrants().collect(Collectors.groupingBy(GrantEditor::getColumnId));
+    ObjectAccess objectAccess =
+        access.removeGrants(grant -> getColumnId(grant) != Permission.WHOLE_OBJECT);
+    List<Grant> columnGrants = new ArrayList<>();
+    byColumn.forEach((columnId, permissions) -> {
+      ObjectAccess columnAccess =
+          objectAccess.addGrants(grantsByColumn.getOrDefault(columnId, List.of()).stream());
+      changePermissions(actor, object, columnAccess, permissions)
+          .streamGrants()
+          .filter(grant -> getColumnId(grant) == columnId)
+          .forEach(columnGrants::add);
+    });
+    return access
+        .removeGrants(grant -> byColumn.containsKey(getColumnId(grant)))
+        .addGrants(columnGrants.stream());
+  }
+
+  private static int getColumnId(Grant grant) {
+    return grant.permission().columnId();
+  }
+
+  /** All {@code permissions} have the same column. */
+  private ObjectAccess changePermissions(
+      Rights actor, Securable object, ObjectAccess access, List<Permission> permissions) {
+    String grantor = chooseGrantor(actor, access, permissions);
+    List<Permission> grantable = listGrantable(actor, access, grantor, permissions);
+    // PostgreSQL only warns, which lets a REVOKE appear to succeed.
+    if (grantable.isEmpty() || (!clause.isAll() && grantable.size() < permissions.size())) {
+      throw SqlException.of(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for %s: role \"%s\" lacks a grant option",
+          object,
+          actor.getUser().name());
+    }
+    return applyClause(actor, access, grantor, grantable);
   }
 
   void changeDefaults(AccessChange.ChangeDefaultGrants change) {
@@ -69,6 +123,7 @@ record GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
             change.kind(),
             change.schemaName(),
             applyClause(
+                editor.getActor(),
                 control.getDefaultAccess(change.kind(), change.schemaName(), owner),
                 owner,
                 clause.permissions()));
@@ -83,18 +138,17 @@ record GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
    * Returns the nearest inherited role with the most grant options. An administrator acts as the
    * owner.
    */
-  private String chooseGrantor(ObjectAccess access, List<Permission> permissions) {
-    Rights actor = editor.getActor();
+  private static String chooseGrantor(Rights actor, ObjectAccess access, List<Permission> permissions) {
     return actor.isAdministrator()
         ? access.owner()
         : Collections.max(
             actor.listInheritedRoles(),
-            Comparator.comparingInt(role -> listGrantable(access, role, permissions).size()));
+            Comparator.comparingInt(role -> listGrantable(actor, access, role, permissions).size()));
   }
 
-  private List<Permission> listGrantable(
-      ObjectAccess access, String grantor, List<Permission> permissions) {
-    return grantor.equals(access.owner()) && editor.getActor().inheritsRole(grantor)
+  private static List<Permission> listGrantable(
+      Rights actor, ObjectAccess access, String grantor, List<Permission> permissions) {
+    return grantor.equals(access.owner()) && actor.inheritsRole(grantor)
         ? permissions
         : permissions.stream()
             .filter(permission ->
@@ -105,14 +159,14 @@ record GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
   }
 
   private ObjectAccess applyClause(
-      ObjectAccess access, String grantor, List<Permission> permissions) {
-    Set<String> grantees = Set.copyOf(clause.grantees());
-    clause.grantees().stream()
-        .filter(name -> !name.equals(Grant.PUBLIC))
-        .forEach(editor.getActor()::resolveRole);
+      Rights actor, ObjectAccess access, String grantor, List<Permission> permissions) {
+    if (!hasCheckedGrantees) {
+      grantees.stream().filter(name -> !name.equals(Grant.PUBLIC)).forEach(actor::resolveRole);
+      hasCheckedGrantees = true;
+    }
     if (clause.action().isRevocation()) {
       return revokeGrants(
-          editor.getActor(),
+          actor,
           access,
           grant ->
               grant.grantor().equals(grantor)
@@ -124,8 +178,20 @@ record GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
     }
     boolean isGrantable = clause.action() == AccessChange.Action.GRANT_WITH_OPTION;
     if (isGrantable) {
-      clause.grantees().forEach(grantee -> checkGrantOption(access, grantor, grantee, permissions));
+      Set<String> grantors = access.streamGrants().map(Grant::grantor).collect(Collectors.toSet());
+      for (String grantee : grantees) {
+        if (grantee.equals(Grant.PUBLIC)) {
+          throw new SqlException(
+              SqlState.INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
+        }
+        // The grantor's option can depend only on itself and on other grantors.
+        if (!grantor.equals(access.owner())
+            && (grantee.equals(grantor) || grantors.contains(grantee))) {
+          checkNoCycle(actor, access, grantor, grantee, permissions);
+        }
+      }
     }
+    TrialLimits.chargeGrants((long) grantees.size() * permissions.size());
     return access.addGrants(
         grantees.stream()
             .flatMap(grantee ->
@@ -134,19 +200,11 @@ record GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
   }
 
   /** A cycle of grant options would outlast the revocation of its source. */
-  private void checkGrantOption(
-      ObjectAccess access, String grantor, String grantee, List<Permission> permissions) {
-    if (grantee.equals(Grant.PUBLIC)) {
-      throw new SqlException(
-          SqlState.INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
-    }
-    if (grantor.equals(access.owner())) {
-      return;
-    }
+  private static void checkNoCycle(
+      Rights actor, ObjectAccess access, String grantor, String grantee, List<Permission> permissions) {
     ObjectAccess remaining =
-        revokeGrants(
-            editor.getActor(), access, grant -> grant.grantee().equals(grantee), false, true);
-    Rights rights = editor.getActor().resolveRole(grantor);
+        revokeGrants(actor, access, grant -> grant.grantee().equals(grantee), false, true);
+    Rights rights = actor.resolveRole(grantor);
     if (!permissions.stream()
         .allMatch(permission -> rights.hasGrantOption(remaining, permission))) {
       throw new SqlException(
@@ -166,32 +224,46 @@ record GrantEditor(StateEditor editor, AccessChange.GrantClause clause) {
       boolean revokesOnlyOption,
       boolean cascades) {
     List<Grant> revoked = access.streamGrants().filter(isRevoked).toList();
-    ObjectAccess remaining =
-        access
-            .removeGrants(isRevoked)
-            .addGrants(
-                revoked.stream()
-                    .filter(_ -> revokesOnlyOption)
-                    .map(grant -> grant.withGrantOption(false)));
-    Set<Grant> abandoned = new HashSet<>();
+    ObjectAccess remaining = access.removeGrants(isRevoked);
+    if (revokesOnlyOption) {
+      remaining = remaining.addGrants(revoked.stream().map(grant -> grant.withGrantOption(false)));
+    }
+    for (Set<Grant> abandoned = findAbandoned(actor, remaining, revoked);
+        !abandoned.isEmpty();
+        abandoned = findAbandoned(actor, remaining, abandoned)) {
+      if (!cascades) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "dependent privileges exist; use CASCADE to revoke them too");
+      }
+      remaining = remaining.removeGrants(abandoned::contains);
+    }
+    return remaining;
+  }
+
+  /** Returns the grants of {@code remaining} whose last grant option is among {@code revoked}. */
+  private static Set<Grant> findAbandoned(
+      Rights actor, ObjectAccess remaining, Collection<Grant> revoked) {
+    TrialLimits.checkTime();
+    SetMultimap<String, Permission> options = LinkedHashMultimap.create();
     for (Grant option : Iterables.filter(revoked, Grant::isGrantable)) {
-      Rights holder = actor.resolveRole(option.grantee());
-      remaining
-          .streamGrants()
-          .filter(grant ->
-              grant.grantor().equals(option.grantee())
-                  && option.permission().includesPermission(grant.permission())
-                  && !holder.hasGrantOption(remaining, grant.permission()))
-          .forEach(abandoned::add);
+      options.put(option.grantee(), option.permission());
     }
-    if (abandoned.isEmpty()) {
-      return remaining;
-    }
-    if (!cascades) {
-      throw new SqlException(
-          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "dependent privileges exist; use CASCADE to revoke them too");
-    }
-    return revokeGrants(actor, remaining, abandoned::contains, false, true);
+    Map<String, Rights> holders = Maps.toMap(options.keySet(), actor::resolveRole);
+    Set<Grant> abandoned = new HashSet<>();
+    remaining
+        .streamGrants()
+        .filter(grant ->
+            options.containsEntry(grant.grantor(), grant.permission())
+                || options.containsEntry(
+                    grant.grantor(), Permission.of(grant.permission().privilege())))
+        .forEach(grant -> {
+          TrialLimits.checkTime();
+          if (!requireNonNull(holders.get(grant.grantor()))
+              .hasGrantOption(remaining, grant.permission())) {
+            abandoned.add(grant);
+          }
+        });
+    return abandoned;
   }
 }

@@ -35,7 +35,17 @@ public record LoadOrigin(
   private static final int MAX_NAME_COUNT = 2000;
 
   private static final int MAX_NAME_LENGTH = 1024;
+  private static final int MAX_PACKED_LENGTH = 256 << 10;
   private static final String SEPARATOR = "\0";
+
+  /** Keeps the first names that fit, also of a record that an earlier release has stored. */
+  public LoadOrigin {
+    while (packedFileNames.length() > MAX_PACKED_LENGTH) {
+      List<String> names = unpackNames(packedFileNames);
+      long keptCount = 9L * MAX_PACKED_LENGTH * names.size() / (10L * packedFileNames.length());
+      packedFileNames = packNames(names.subList(0, (int) keptCount));
+    }
+  }
 
   public static LoadOrigin of(
       @Nullable String userName,
@@ -48,14 +58,13 @@ public record LoadOrigin(
             .limit(MAX_NAME_COUNT)
             .map(name -> name.substring(Math.max(0, name.length() - MAX_NAME_LENGTH)))
             .toList();
+    return new LoadOrigin(userName, firstTime, lastTime, fileNames.size(), packNames(names));
+  }
+
+  private static String packNames(List<String> names) {
     byte[] joined = String.join(SEPARATOR, names).getBytes(UTF_8);
-    byte[] packed = readBytes(new DeflaterInputStream(new ByteArrayInputStream(joined)));
-    return new LoadOrigin(
-        userName,
-        firstTime,
-        lastTime,
-        fileNames.size(),
-        Base64.getEncoder().encodeToString(packed));
+    return Base64.getEncoder()
+        .encodeToString(readBytes(new DeflaterInputStream(new ByteArrayInputStream(joined))));
   }
 
   /** Returns the microseconds per unit of the time column, which {@code schema} must have. */
@@ -67,11 +76,13 @@ public record LoadOrigin(
 
   /** Returns the first of the names, in order. */
   public List<String> listFileNames() {
-    byte[] packed = Base64.getDecoder().decode(packedFileNames);
+    return fileCount == 0 ? List.of() : unpackNames(packedFileNames);
+  }
+
+  private static List<String> unpackNames(String packedNames) {
+    byte[] packed = Base64.getDecoder().decode(packedNames);
     byte[] joined = readBytes(new InflaterInputStream(new ByteArrayInputStream(packed)));
-    return fileCount == 0
-        ? List.of()
-        : Splitter.on(SEPARATOR).splitToList(new String(joined, UTF_8));
+    return Splitter.on(SEPARATOR).splitToList(new String(joined, UTF_8));
   }
 
   private static byte[] readBytes(InputStream input) {

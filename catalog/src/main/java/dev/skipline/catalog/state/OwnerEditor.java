@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.skipline.core.access.AccessChange;
@@ -33,59 +34,35 @@ record OwnerEditor(StateEditor editor) {
 
   void putAccess(Securable object, ObjectAccess access) {
     if (!access.equals(getAccess(object))) {
-      Set<Long> usedKeys =
-          Stream.concat(
-                  streamRelations(),
-                  editor.retained.streamDroppedTables().flatMap(OwnerEditor::streamRelations))
-              .map(Securable::key)
-              .collect(Collectors.toSet());
+      RelationIndex index = editor.getRelationIndex();
       AccessControl control = editor.namespace.access();
-      putControl(
-          control
-              .withRelations(Maps.filterKeys(control.relations(), usedKeys::contains))
-              .withAccess(object, access));
+      if (!index.isAccessPruned) {
+        control = control.updateRelations((key, entry) -> index.isLiveOrRestorable(key) ? entry : null);
+      }
+      index.isAccessPruned =
+          object.kind() != Securable.Kind.RELATION || index.isLiveOrRestorable(object.key());
+      putControl(control.withAccess(object, access));
     }
   }
 
   void putDefaults(Stream<DefaultAccess> defaults) {
-    putControl(
-        editor
-            .namespace
-            .access()
-            .withDefaults(
-                defaults
-                    .filter(entry ->
-                        !entry.equals(
-                            DefaultAccess.createBuiltIn(
-                                entry.kind(), entry.schemaName(), entry.access().owner())))
-                    .toList()));
+    AccessControl control = editor.namespace.access();
+    List<DefaultAccess> changed = defaults.filter(entry -> !entry.isBuiltIn()).toList();
+    if (!changed.equals(control.defaults())) {
+      putControl(control.withDefaults(changed));
+    }
   }
 
   private void putControl(AccessControl control) {
     editor.namespace = editor.namespace.withAccess(control);
   }
 
-  private static Stream<Securable> streamRelations(TableSchema table) {
-    return Stream.concat(
-        Stream.of(Securable.ofTable(table)),
-        table.projections().stream()
-            .filter(Projection.Rollup.class::isInstance)
-            .map(rollup -> Securable.ofProjection(table, rollup)));
-  }
-
-  private Stream<Securable> streamRelations() {
-    return Stream.concat(
-        editor.namespace.views().entrySet().stream()
-            .map(entry -> Securable.ofView(entry.getKey(), entry.getValue())),
-        editor.tables.values().stream().flatMap(table -> streamRelations(table.schema())));
-  }
-
   private List<Securable> listObjects() {
-    return Streams.concat(
-            streamRelations(),
-            editor.namespace.schemas().stream().map(Securable::ofSchema),
-            Stream.of(Securable.ofSchema(Namespace.PUBLIC_SCHEMA), Securable.DATABASE))
-        .toList();
+    List<Securable> objects = new ArrayList<>(editor.getRelationIndex().listRelations());
+    editor.namespace.schemas().forEach(name -> objects.add(Securable.ofSchema(name)));
+    objects.add(Securable.ofSchema(Namespace.PUBLIC_SCHEMA));
+    objects.add(Securable.DATABASE);
+    return objects;
   }
 
   private List<Securable> listOwnedObjects(String roleName) {
@@ -98,7 +75,7 @@ record OwnerEditor(StateEditor editor) {
     if (object.kind() == Securable.Kind.SCHEMA) {
       editor.namespace.checkSchema(object.name());
     } else if (object.kind() == Securable.Kind.RELATION
-        && streamRelations().noneMatch(relation -> relation.key() == object.key())) {
+        && !editor.getRelationIndex().isLive(object.key())) {
       throw TableRules.createUndefinedRelationError(object.name());
     }
   }
@@ -111,13 +88,7 @@ record OwnerEditor(StateEditor editor) {
     if (requirement.permissions().isEmpty()
         && requirement.object().kind() == Securable.Kind.RELATION) {
       Securable named =
-          TableRules.findProjection(editor, name)
-                  instanceof TableRules.OwnedProjection(Table table, Projection projection)
-              ? Securable.ofProjection(table.schema(), projection)
-              : streamRelations()
-                  .filter(relation -> relation.name().equals(name))
-                  .findFirst()
-                  .orElse(requirement.object());
+          requireNonNullElse(editor.getRelationIndex().findSecurable(name), requirement.object());
       rights.checkRequirement(Requirement.ofOwnership(named));
     }
   }
@@ -132,15 +103,16 @@ record OwnerEditor(StateEditor editor) {
   private void initializeObject(Securable object, String owner) {
     AccessControl control = editor.namespace.access();
     ObjectAccess access = control.getDefaultAccess(object.kind(), null, owner);
-    putAccess(
-        object,
-        object.kind() == Securable.Kind.SCHEMA
-            ? access
-            : access.addGrants(
-                control
-                    .getDefaultAccess(
-                        object.kind(), editor.namespace.getSchemaName(object.name()), owner)
-                    .streamGrants()));
+    if (object.kind() != Securable.Kind.SCHEMA) {
+      access =
+          access.addGrants(
+              control
+                  .getDefaultAccess(
+                      object.kind(), editor.namespace.getSchemaName(object.name()), owner)
+                  .streamGrants());
+    }
+    TrialLimits.chargeGrants(access.countGrants());
+    putAccess(object, access);
   }
 
   /** A materialized view has the owner of its table. One that is rebuilt keeps its grants. */
@@ -211,9 +183,10 @@ record OwnerEditor(StateEditor editor) {
               Securable.ofSchema(editor.namespace.getSchemaName(object.name())),
               ObjectPrivilege.CREATE));
     }
-    Table table = CatalogState.findTable(editor.tables, object.key());
-    (table == null ? Stream.of(object) : streamRelations(table.schema()))
-        .forEach(each -> putAccess(each, getAccess(each).withOwner(owner)));
+    for (Securable each : editor.getRelationIndex().listWithRollups(object)) {
+      TrialLimits.checkTime();
+      putAccess(each, getAccess(each).withOwner(owner));
+    }
   }
 
   private void checkActsFor(String roleName) {
@@ -275,7 +248,7 @@ record OwnerEditor(StateEditor editor) {
     new SchemaEditor(editor).applyChange(new SchemaChange.ChangeAll(drops));
     for (Securable object : listObjects()) {
       ObjectAccess access = getAccess(object);
-      if (access.streamGrants().anyMatch(grant -> grant.namesRole(roleName))) {
+      if (access.hasGrantNaming(roleName)) {
         editor.getActor().checkRequirement(Requirement.ofOwnership(object));
         putAccess(
             object,
@@ -303,8 +276,7 @@ record OwnerEditor(StateEditor editor) {
     }
     Predicate<ObjectAccess> namesRole =
         access ->
-            access.owner().equals(roleName)
-                || access.streamGrants().anyMatch(grant -> grant.namesRole(roleName));
+            access.owner().equals(roleName) || access.hasGrantNaming(roleName);
     AccessControl control = editor.namespace.access();
     Optional<String> dependent =
         Stream.concat(
@@ -323,10 +295,8 @@ record OwnerEditor(StateEditor editor) {
           dependent.get());
     }
     putControl(
-        control.withRelations(
-            Maps.transformValues(
-                control.relations(),
-                access ->
+        control.updateRelations(
+                (_, access) ->
                     !namesRole.test(access)
                         ? access
                         : access.owner().equals(roleName)
@@ -336,6 +306,6 @@ record OwnerEditor(StateEditor editor) {
                                 access,
                                 grant -> grant.namesRole(roleName),
                                 false,
-                                true))));
+                                true)));
   }
 }

@@ -33,11 +33,11 @@ final class RemovalEditor {
           new Removal(
               removalId,
               kind,
-              kind == Removal.Kind.DROP_TABLE ? schema : eraseRollupQueries(schema),
+              schema,
               editor.entry.timeMillis(),
               editor.loadVersion,
               loads,
-              List.of(),
+              parts.stream().map(PartReference::of).toList(),
               editor.retained.gracePeriodMillis()),
           parts);
     } else {
@@ -47,24 +47,6 @@ final class RemovalEditor {
       }
     }
     return removalId;
-  }
-
-  /** A snapshot has one copy of the schema per removal, which needs only the rollups' names. */
-  private static TableSchema eraseRollupQueries(TableSchema schema) {
-    return schema.copyWith(copy ->
-        copy.projections.replaceAll(projection ->
-            projection instanceof Projection.Rollup
-                ? new Projection.Rollup(
-                    projection.id(),
-                    projection.name(),
-                    false,
-                    List.of(),
-                    List.of(),
-                    "",
-                    null,
-                    0,
-                    null)
-                : projection));
   }
 
   /**
@@ -84,19 +66,17 @@ final class RemovalEditor {
       remaining.addAll(retainedParts);
     }
     if (!remaining.isEmpty()) {
-      putRemoval(removal, remaining);
+      putRemoval(
+          removal.copyWith(
+              remaining.stream().map(PartReference::of).toList(), removal.remainingMillis()),
+          remaining);
     }
   }
 
-  /** Stores {@code removal} with {@code parts} as its parts. */
+  /** Stores {@code removal} and the {@code parts} that it references. */
   private void putRemoval(Removal removal, List<Part> parts) {
     editor.retained =
-        editor
-            .retained
-            .replaceParts(removal.schema().id(), List.of(), parts)
-            .putRemoval(
-                removal.copyWith(
-                    parts.stream().map(PartReference::of).toList(), removal.remainingMillis()));
+        editor.retained.replaceParts(removal.schema().id(), List.of(), parts).putRemoval(removal);
   }
 
   void ageRemovals(CatalogCommand.AgeRemovals command) {

@@ -1,5 +1,7 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.schema.Namespace;
+import java.util.HashSet;
 import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
@@ -23,9 +25,35 @@ final class SchemaEditor {
     new ViewGraph(editor).checkSourcesRemain(rollupNames);
   }
 
+  /**
+   * Skips a change of access that has just left the same state unchanged. The log of an earlier
+   * release may repeat one 100,000 times.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private void dispatchChanges(List<SchemaChange> changes) {
+    Set<SchemaChange> ineffectiveChanges = new HashSet<>();
+    for (SchemaChange change : changes) {
+      if (ineffectiveChanges.isEmpty() || !ineffectiveChanges.contains(change)) {
+        Namespace namespace = editor.namespace;
+        Object users = editor.users;
+        Object tables = editor.tables;
+        dispatchChange(change);
+        if (change instanceof SchemaChange.ChangeAccess
+            && namespace == editor.namespace
+            && users == editor.users
+            && tables == editor.tables) {
+          ineffectiveChanges.add(change);
+        } else if (!ineffectiveChanges.isEmpty()) {
+          ineffectiveChanges = new HashSet<>();
+        }
+      }
+    }
+  }
+
   private void dispatchChange(SchemaChange change) {
+    TrialLimits.checkTime();
     switch (change) {
-      case SchemaChange.ChangeAll all -> all.changes().forEach(this::dispatchChange);
+      case SchemaChange.ChangeAll all -> dispatchChanges(all.changes());
       case SchemaChange.AddColumn add -> AddColumnEditor.applyChange(editor, add);
       case SchemaChange.AlterProfile alter -> AlterProfileEditor.applyChange(editor, alter);
       case SchemaChange.AlterUser alter -> AlterUserEditor.applyChange(editor, alter);

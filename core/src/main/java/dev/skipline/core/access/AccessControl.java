@@ -1,5 +1,8 @@
 package dev.skipline.core.access;
 
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.pcollections.TreePMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import dev.skipline.core.schema.Namespace;
@@ -48,8 +51,8 @@ public record AccessControl(
           List.of());
 
   public AccessControl {
-    schemas = ImmutableSortedMap.copyOf(schemas);
-    relations = ImmutableSortedMap.copyOf(relations);
+    schemas = toPersistentMap(schemas);
+    relations = toPersistentMap(relations);
     defaults = List.copyOf(defaults);
   }
 
@@ -89,22 +92,38 @@ public record AccessControl(
     };
   }
 
-  private static <K> Map<K, ObjectAccess> putEntry(
-      Map<K, ObjectAccess> entries, K key, @Nullable ObjectAccess entry) {
-    Map<K, ObjectAccess> changed = new HashMap<>(entries);
-    changed.compute(key, (_, _) -> entry);
-    return changed;
+  /** A change of one entry then takes logarithmic time. */
+  private static <K extends Comparable<K>> TreePMap<K, ObjectAccess> toPersistentMap(
+      Map<K, ObjectAccess> entries) {
+    return entries instanceof TreePMap<K, ObjectAccess> persistent
+        ? persistent
+        : TreePMap.from(entries);
   }
 
-  public AccessControl withRelations(Map<Long, ObjectAccess> newRelations) {
-    return new AccessControl(database, schemas, newRelations, defaults);
+  private static <K extends Comparable<K>> Map<K, ObjectAccess> putEntry(
+      Map<K, ObjectAccess> entries, K key, @Nullable ObjectAccess entry) {
+    TreePMap<K, ObjectAccess> others = toPersistentMap(entries).minus(key);
+    return entry == null ? others : others.plus(key, entry);
+  }
+
+  /** Replaces the entry of each relation with the result of {@code update}; null removes it. */
+  public AccessControl updateRelations(
+      BiFunction<Long, ObjectAccess, @Nullable ObjectAccess> update) {
+    Map<Long, ObjectAccess> changed = relations;
+    for (Map.Entry<Long, ObjectAccess> entry : relations.entrySet()) {
+      ObjectAccess updated = update.apply(entry.getKey(), entry.getValue());
+      if (!entry.getValue().equals(updated)) {
+        changed = putEntry(changed, entry.getKey(), updated);
+      }
+    }
+    return new AccessControl(database, schemas, changed, defaults);
   }
 
   public AccessControl withDefaults(List<DefaultAccess> newDefaults) {
     return new AccessControl(database, schemas, relations, newDefaults);
   }
 
-  public AccessControl withoutSchemas(List<String> names) {
+  public AccessControl withoutSchemas(Set<String> names) {
     return new AccessControl(
         database,
         Maps.filterKeys(schemas, name -> !names.contains(name)),

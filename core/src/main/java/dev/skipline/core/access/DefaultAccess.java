@@ -22,6 +22,11 @@ public record DefaultAccess(Securable.Kind kind, @Nullable String schemaName, Ob
             : new ObjectAccess(owner, Map.of()));
   }
 
+  public boolean isBuiltIn() {
+    return access.grants().size() == (schemaName == null ? 1 : 0)
+        && equals(createBuiltIn(kind, schemaName, access.owner()));
+  }
+
   public boolean hasSameScope(DefaultAccess other) {
     return kind == other.kind
         && Objects.equals(schemaName, other.schemaName)

@@ -1,5 +1,7 @@
 package dev.skipline.core.access;
 
+import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,23 +18,15 @@ import java.util.stream.Stream;
  * @param grants by grantee, so that a check costs the same for any number of other grantees
  */
 public record ObjectAccess(String owner, Map<String, List<Grant>> grants) {
+  /** The order of one grantee's grants. Those that compare equal differ at most in their option. */
   private static final Comparator<Grant> ORDER =
-      Comparator.comparing(Grant::grantee)
-          .thenComparing(Grant::grantor)
+      Comparator.comparing(Grant::grantor)
           .thenComparingInt(grant -> grant.permission().columnId())
           .thenComparing(grant -> grant.permission().privilege());
 
   /** Merges the {@code grants} that differ only in their grant option. */
   public static ObjectAccess of(String owner, Stream<Grant> grants) {
-    Map<Grant, Grant> merged = new TreeMap<>(ORDER);
-    grants.forEach(grant ->
-        merged.merge(grant, grant, (first, second) -> first.isGrantable() ? first : second));
-    return new ObjectAccess(
-        owner,
-        merged.values().stream()
-            .collect(
-                Collectors.groupingBy(
-                    Grant::grantee, LinkedHashMap::new, Collectors.toUnmodifiableList())));
+    return new ObjectAccess(owner, Map.of()).addGrants(grants);
   }
 
   /** Returns the access of a new object, on which only {@code owner} has privileges. */
@@ -51,12 +45,64 @@ public record ObjectAccess(String owner, Map<String, List<Grant>> grants) {
     return grants.getOrDefault(grantee, List.of());
   }
 
+  public long countGrants() {
+    return grants.values().stream().mapToLong(List::size).sum();
+  }
+
+  /** Returns whether {@code roleName} is the grantee or the grantor of a grant. */
+  public boolean hasGrantNaming(String roleName) {
+    for (List<Grant> granteeGrants : grants.values()) {
+      for (Grant grant : granteeGrants) {
+        if (grant.namesRole(roleName)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Sorts only the grants of the grantees of {@code added}, and shares the other lists. */
   public ObjectAccess addGrants(Stream<Grant> added) {
-    return of(owner, Stream.concat(streamGrants(), added));
+    Map<String, List<Grant>> changed = new HashMap<>();
+    added.forEach(grant ->
+        changed
+            .computeIfAbsent(grant.grantee(), grantee -> new ArrayList<>(getGrants(grantee)))
+            .add(grant));
+    if (changed.isEmpty()) {
+      return this;
+    }
+    changed.replaceAll((_, granteeGrants) -> mergeGrants(granteeGrants));
+    grants.forEach(changed::putIfAbsent);
+    Map<String, List<Grant>> sorted = LinkedHashMap.newLinkedHashMap(changed.size());
+    changed.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .forEach(entry -> sorted.put(entry.getKey(), entry.getValue()));
+    return new ObjectAccess(owner, sorted);
+  }
+
+  private static List<Grant> mergeGrants(List<Grant> granteeGrants) {
+    granteeGrants.sort(ORDER);
+    List<Grant> merged = new ArrayList<>(granteeGrants.size());
+    for (Grant grant : granteeGrants) {
+      if (merged.isEmpty() || ORDER.compare(merged.getLast(), grant) != 0) {
+        merged.add(grant);
+      } else if (grant.isGrantable()) {
+        merged.set(merged.size() - 1, grant);
+      }
+    }
+    return List.copyOf(merged);
   }
 
   public ObjectAccess removeGrants(Predicate<Grant> isRemoved) {
-    return of(owner, streamGrants().filter(isRemoved.negate()));
+    Map<String, List<Grant>> remaining = new LinkedHashMap<>();
+    grants.forEach((grantee, granteeGrants) -> {
+      List<Grant> kept = new ArrayList<>(granteeGrants);
+      boolean isChanged = kept.removeIf(isRemoved);
+      if (!kept.isEmpty()) {
+        remaining.put(grantee, isChanged ? List.copyOf(kept) : granteeGrants);
+      }
+    });
+    return new ObjectAccess(owner, remaining);
   }
 
   /** The new owner takes over the grants to and from the old one. */

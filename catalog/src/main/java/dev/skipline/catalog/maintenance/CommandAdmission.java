@@ -1,0 +1,111 @@
+package dev.skipline.catalog.maintenance;
+
+import dev.skipline.catalog.DefinitionLimits;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogEntry;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.CommandResult;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.TrialLimits;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.schema.SchemaChange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/**
+ * Keeps out of the log each request that would take too long to apply or make the state too large.
+ * Once committed, an entry can be neither refused nor canceled, and a restart applies it again.
+ * Thread-safe.
+ */
+final class CommandAdmission {
+  /** A member holds the state and, while it writes snapshots, several encoded copies. */
+  private static final int HEAP_DIVISOR = 8;
+
+  private final Supplier<CatalogState> getState;
+  private final BiFunction<String, CatalogCommand, CommandResult> commitToLog;
+  private final Duration maxCpuTime;
+  private final long maxDefinitionBytes;
+  private final LoadRecordLimits loadRecords;
+
+  /** Held from the trial of a schema change to its commit, so that the next trial sees it. */
+  private final Lock definitionLock = new ReentrantLock(true);
+
+  /** {@code commitToLog} takes a request ID, and returns once the command is applied. */
+  CommandAdmission(
+      Supplier<CatalogState> getState,
+      BiFunction<String, CatalogCommand, CommandResult> commitToLog,
+      Duration maxCpuTime,
+      long heapBytes) {
+    this.getState = getState;
+    this.commitToLog = commitToLog;
+    this.maxCpuTime = maxCpuTime;
+    maxDefinitionBytes = heapBytes / HEAP_DIVISOR;
+    loadRecords = new LoadRecordLimits(heapBytes / HEAP_DIVISOR);
+  }
+
+  CommandResult commitRequest(String requestId, CatalogCommand command)
+      throws InterruptedException {
+    List<SchemaChange> changes = new ArrayList<>();
+    List<Commit> commits = new ArrayList<>();
+    collectSteps(command, changes, commits);
+    if (changes.isEmpty()) {
+      return commitIfAdmitted(requestId, command, changes, commits);
+    }
+    definitionLock.lockInterruptibly();
+    try {
+      return commitIfAdmitted(requestId, command, changes, commits);
+    } finally {
+      definitionLock.unlock();
+    }
+  }
+
+  private CommandResult commitIfAdmitted(
+      String requestId, CatalogCommand command, List<SchemaChange> changes, List<Commit> commits) {
+    try (LoadRecordLimits.Reservation reservation = loadRecords.reserveRecords(commits)) {
+      CatalogState state = getState.get();
+      CommandResult earlierResult = state.findResult(requestId);
+      if (earlierResult != null) {
+        return earlierResult;
+      }
+      try {
+        reservation.checkFits(state);
+        if (!changes.isEmpty()) {
+          CatalogEntry entry = new CatalogEntry(requestId, System.currentTimeMillis(), command);
+          CatalogState next = TrialLimits.runTrial(maxCpuTime, () -> state.applyEntry(entry));
+          DefinitionLimits.checkGrowth(state, next, changes, maxDefinitionBytes);
+        }
+      } catch (SqlException refusal) {
+        return refuseRequest(state, requestId, refusal);
+      }
+      return commitToLog.apply(requestId, command);
+    }
+  }
+
+  /** The logged refusal keeps a delayed copy of the request from committing after it. */
+  private CommandResult refuseRequest(CatalogState state, String requestId, SqlException refusal) {
+    return state.featureLevel() >= CatalogCommand.RefuseRequest.FEATURE_LEVEL
+        ? commitToLog.apply(
+            requestId, new CatalogCommand.RefuseRequest(refusal.getState(), refusal.getMessage()))
+        : new CommandResult(requestId, 0, 0, refusal.getState(), refusal.getMessage());
+  }
+
+  private static void collectSteps(
+      CatalogCommand command, List<SchemaChange> changes, List<Commit> commits) {
+    switch (command) {
+      case CatalogCommand.Authorized wrapper -> collectSteps(wrapper.command(), changes, commits);
+      case CatalogCommand.WithReservedIds wrapper ->
+          collectSteps(wrapper.command(), changes, commits);
+      case CatalogCommand.CommitTransaction transaction ->
+          transaction.steps().forEach(step -> collectSteps(step, changes, commits));
+      case CatalogCommand.ChangeSchema step -> changes.add(step.change());
+      case CatalogCommand.PublishCommit step -> commits.add(step.commit());
+      case Commit commit -> commits.add(commit);
+      default -> {}
+    }
+  }
+}
