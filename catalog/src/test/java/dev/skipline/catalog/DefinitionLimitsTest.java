@@ -1,5 +1,11 @@
 package dev.skipline.catalog;
 
+import java.util.stream.Stream;
+import java.math.BigInteger;
+import java.util.Random;
+import dev.skipline.catalog.state.LoadOrigin;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.core.type.DataType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,8 +55,69 @@ class DefinitionLimitsTest {
           createCommit().withRemovedLoads(List.of(loadId)).withRetainedParts(List.of()));
     }
     assertThat(catalog.getState().retained().removals()).hasSize(3);
-    assertThat(CatalogCodec.encodeRecord(CatalogSnapshot.of(catalog.getState())).length)
+    assertThat(measureSnapshot())
         .isLessThan(2 * QUERY_TEXT.length());
+  }
+
+  @Test
+  void removalsDoNotCopyColumnsOrIndexes() {
+    long tableId = catalog.getTable().schema().id();
+    for (int index = 0; index < 100; index++) {
+      String name = index + "x".repeat(250);
+      changeSchema(new SchemaChange.AddColumn(tableId, name, DataType.INTEGER));
+      changeSchema(
+          new SchemaChange.CreateProjection(
+              tableId, new Projection.Index(0, name, false, List.of(1), List.of())));
+    }
+    int initialBytes = measureSnapshot();
+    for (int index = 0; index < 50; index++) {
+      catalog.submitCommand(createCommit().withLoad("load_" + index, "digest_" + index));
+      catalog.submitCommand(createCommit().withRemovedLoads(List.of("load_" + index)));
+    }
+    assertThat(catalog.getState().retained().removals()).hasSize(50);
+    assertThat(measureSnapshot() - initialBytes).isLessThan(50 * 2000);
+  }
+
+  @Test
+  void removalsDoNotCopyTheHistoryOfALoadId() {
+    int fileCount = 100;
+    for (int version = 0; version < 100; version++) {
+      catalog.submitCommand(
+          createCommit()
+              .withLoad(TestCatalog.createLoad("towers", "version_" + version, fileCount))
+              .withRemovedLoads(version == 0 ? List.of() : List.of("towers")));
+    }
+    // Each version's entries of 32 bytes are in its removal and in the live record.
+    assertThat(measureSnapshot()).isLessThan(100 * 3 * 32 * fileCount);
+
+    catalog.submitCommand(
+        createCommit()
+            .withRemovedLoads(List.of("towers"))
+            .withRestoredRemoval(catalog.getState().retained().removals().firstKey()));
+    LoadRecord restored = catalog.getState().getLoads(catalog.getTable().schema().id()).get("towers");
+    assertThat(restored.digest()).isEqualTo("version_0");
+    assertThat(restored.supersededDigests()).hasSize(99);
+    assertThat(restored.files().listSupersededEntries()).hasSize(99 * fileCount);
+  }
+
+  @Test
+  void keepsTheFirstFileNamesThatFit() {
+    Random random = new Random(1);
+    List<String> names =
+        Stream.generate(() -> new BigInteger(4000, random).toString(16)).limit(2000).sorted().toList();
+    LoadOrigin origin = LoadOrigin.of(null, null, null, names);
+    assertThat(origin.packedFileNames().length()).isLessThanOrEqualTo(256 << 10);
+    assertThat(origin.fileCount()).isEqualTo(2000);
+    assertThat(origin.listFileNames())
+        .hasSizeGreaterThan(200)
+        .isEqualTo(names.subList(0, origin.listFileNames().size()));
+
+    List<String> usualNames = names.stream().map(name -> name.substring(0, 120)).toList();
+    assertThat(LoadOrigin.of(null, null, null, usualNames).listFileNames()).isEqualTo(usualNames);
+  }
+
+  private int measureSnapshot() {
+    return CatalogCodec.encodeRecord(CatalogSnapshot.of(catalog.getState())).length;
   }
 
   private Commit createCommit() {

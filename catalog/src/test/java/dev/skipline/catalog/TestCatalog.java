@@ -1,5 +1,8 @@
 package dev.skipline.catalog;
 
+import java.util.stream.IntStream;
+import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogState;
@@ -84,6 +87,16 @@ public final class TestCatalog {
             List.of(),
             List.of(),
             0));
+  }
+
+  /** Returns a load of {@code fileCount} files, whose entries depend on {@code digest}. */
+  public static Commit.NewLoad createLoad(String loadId, String digest, int fileCount) {
+    List<String> entries =
+        IntStream.range(0, fileCount)
+            .mapToObj(index -> "%08x%024x".formatted(digest.hashCode(), index))
+            .toList();
+    return Commit.NewLoad.of(loadId, digest, 1, List.of(digest), List.of())
+        .withDuplicateCheck(null, LoadedFiles.of(entries), null);
   }
 
   /** Returns a part whose manifest is the first of {@code files}. */

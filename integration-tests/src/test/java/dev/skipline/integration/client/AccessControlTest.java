@@ -1,5 +1,6 @@
 package dev.skipline.integration.client;
 
+import java.util.stream.IntStream;
 import static dev.skipline.integration.TestCluster.copyCsv;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
@@ -732,6 +733,38 @@ class AccessControlTest {
   private static String runPsql(String url, String input) throws Exception {
     return CommandResult.run(new ProcessBuilder("psql", "-XA", "-v", "ON_ERROR_STOP=1", url), input)
         .assertSuccess();
+  }
+
+  @Test
+  void largeChangesOfAccessAreAppliedOrRefused() throws Exception {
+    List<String> roles = IntStream.range(0, 700).mapToObj(index -> "bulk_" + index).toList();
+    List<String> columns = IntStream.range(0, 400).mapToObj(index -> "c" + index).toList();
+    String roleList = String.join(", ", roles);
+    try (Connection admin = cluster.connect();
+        Connection ann = connectAs("ann")) {
+      executeSql(admin, "CREATE SCHEMA bulk");
+      executeSql(admin, "CREATE TABLE bulk.wide (" + String.join(" int, ", columns) + " int)");
+      executeSql(admin, "CREATE ROLE " + String.join("; CREATE ROLE ", roles));
+
+      String grantAll = "GRANT ALL (%s) ON bulk.wide TO %s".formatted(String.join(", ", columns), roleList);
+      assertFails(admin, grantAll, "54000");
+      assertFails(admin, "BEGIN; " + grantAll, "54000");
+      executeSql(admin, "ROLLBACK");
+      assertFails(ann, "GRANT %s TO %s".formatted(roleList, roleList), "54000");
+
+      executeSql(
+          ann,
+          "ALTER DEFAULT PRIVILEGES FOR ROLE %s IN SCHEMA %s REVOKE SELECT ON TABLES FROM bob"
+              .formatted("ann, ".repeat(5000) + "ann", "bulk, ".repeat(5000) + "bulk"));
+      executeSql(admin, "GRANT SELECT (c1, c2) ON bulk.wide TO " + roleList);
+      executeSql(admin, "DROP OWNED BY " + "bulk_0, ".repeat(50_000) + "bulk_0");
+      assertThat(
+              TestCluster.queryRows(
+                  admin,
+                  "SELECT has_column_privilege('bulk_0', 'bulk.wide', 'c1', 'SELECT'), has_column_privilege('bulk_1', 'bulk.wide', 'c1', 'SELECT')"))
+          .containsExactly("f|t");
+      executeSql(admin, "DROP SCHEMA bulk CASCADE; DROP ROLE " + roleList);
+    }
   }
 
   private static String getUrl(String userName) throws IOException {

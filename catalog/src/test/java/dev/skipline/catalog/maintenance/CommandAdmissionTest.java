@@ -1,0 +1,153 @@
+package dev.skipline.catalog.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.catalog.TestCatalog;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogEntry;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.CommandResult;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.core.access.AccessChange;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Permission;
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The leader refuses a slow or large request before it enters the log. */
+class CommandAdmissionTest {
+  /** Allows 1 MiB of definitions and 1 MiB of load records. */
+  private static final long HEAP_BYTES = 8 << 20;
+
+  private final List<CatalogCommand> loggedCommands = new ArrayList<>();
+  private volatile CatalogState state = createState(CatalogCommand.RefuseRequest.FEATURE_LEVEL);
+  private final CommandAdmission admission = createAdmission(Duration.ofMinutes(1));
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void refusesSlowTransaction(int featureLevel) throws Exception {
+    state = createState(featureLevel);
+    CatalogCommand command =
+        new CatalogCommand.CommitTransaction(
+            IntStream.range(0, 1000)
+                .<CatalogCommand>mapToObj(
+                    index -> new CatalogCommand.ChangeSchema(TestCatalog.createTable("t" + index)))
+                .toList());
+    CommandResult result = createAdmission(Duration.ofNanos(-1)).commitRequest("slow", command);
+    assertThat(result.errorState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertThat(loggedCommands).doesNotContain(command).hasSize(featureLevel - 5);
+    if (featureLevel == 6) {
+      assertThat(admission.commitRequest("slow", command)).as("a delayed copy").isEqualTo(result);
+    }
+    assertThat(state.tables()).containsOnlyKeys("calls", "towers");
+  }
+
+  @Test
+  void refusesGrantByTheSizeOfItsEffect() throws Exception {
+    List<String> roles = IntStream.range(0, 700).mapToObj(index -> "role_" + index).toList();
+    for (String role : roles) {
+      changeSchema(new SchemaChange.CreateUser(new User(role, 1, "", Set.of()))).getValueOrThrow();
+    }
+    assertThat(changeSchema(createGrant(roles, 100)).errorMessage()).contains("may take 1 MiB");
+    assertThat(changeSchema(createGrant(roles, 1600)).errorState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    changeSchema(createGrant(roles, 10)).getValueOrThrow();
+    changeSchema(TestCatalog.createTable("later")).getValueOrThrow();
+  }
+
+  @Test
+  void concurrentTransactionsShareTheLimitOnDefinitions() throws Exception {
+    List<Callable<CommandResult>> requests = new ArrayList<>();
+    for (int index = 0; index < 16; index++) {
+      String name = "schema_" + index;
+      changeSchema(new SchemaChange.CreateSchema(name, false)).getValueOrThrow();
+      CatalogCommand step =
+          new CatalogCommand.ChangeSchema(
+              new SchemaChange.CommentOnSchema(name, "x".repeat(300 << 10)));
+      requests.add(() -> submitCommand(new CatalogCommand.CommitTransaction(List.of(step))));
+    }
+    try (ExecutorService executor = Executors.newFixedThreadPool(requests.size())) {
+      assertThat(executor.invokeAll(requests).stream().map(Future::resultNow))
+          .filteredOn(result -> result.errorState() == null)
+          .hasSize(3);
+    }
+  }
+
+  @Test
+  void recordsOfOneTableLeaveRoomForOthersUntilItIsPurged() throws Exception {
+    for (int index = 0; index < 7; index++) {
+      commitLoad("calls", "load_" + index).getValueOrThrow();
+    }
+    assertThat(commitLoad("calls", "last").errorState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    for (int index = 0; index < 3; index++) {
+      commitLoad("towers", "load_" + index).getValueOrThrow();
+    }
+    changeSchema(new SchemaChange.DropTable(state.tables().get("calls").schema().id()));
+    assertThat(commitLoad("towers", "last").errorState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    changeSchema(new SchemaChange.PurgeRemoval(state.retained().removals().firstKey()));
+    commitLoad("towers", "last").getValueOrThrow();
+  }
+
+  /** Commits a load with 100 KiB of file entries. */
+  private CommandResult commitLoad(String tableName, String loadId) throws InterruptedException {
+    TableSchema table = state.tables().get(tableName).schema();
+    long writeId = submitCommand(new CatalogCommand.BeginWrite(table.id())).getValueOrThrow();
+    return submitCommand(
+        Commit.of(writeId, table, List.of(), List.of())
+            .withLoad(TestCatalog.createLoad(loadId, loadId, 3200)));
+  }
+
+  private SchemaChange createGrant(List<String> roles, int columnCount) {
+    List<Permission> permissions =
+        IntStream.rangeClosed(1, columnCount)
+            .mapToObj(columnId -> new Permission(ObjectPrivilege.SELECT, columnId))
+            .toList();
+    return new SchemaChange.ChangeAccess(
+        new AccessChange.ChangeGrants(
+            Securable.ofTable(state.tables().get("calls").schema()),
+            new AccessChange.GrantClause(
+                AccessChange.Action.GRANT, permissions, false, roles, false)));
+  }
+
+  private static CatalogState createState(int featureLevel) {
+    TestCatalog catalog = new TestCatalog(3, 1, featureLevel);
+    catalog.changeSchema(TestCatalog.createTable("calls"));
+    catalog.changeSchema(TestCatalog.createTable("towers"));
+    return catalog.getState();
+  }
+
+  private CommandAdmission createAdmission(Duration maxCpuTime) {
+    return new CommandAdmission(() -> state, this::commitToLog, maxCpuTime, HEAP_BYTES);
+  }
+
+  private synchronized CommandResult commitToLog(String requestId, CatalogCommand command) {
+    loggedCommands.add(command);
+    state = state.applyEntry(new CatalogEntry(requestId, 0, command));
+    return state.findResult(requestId);
+  }
+
+  private CommandResult changeSchema(SchemaChange change) throws InterruptedException {
+    return submitCommand(new CatalogCommand.ChangeSchema(change));
+  }
+
+  private CommandResult submitCommand(CatalogCommand command) throws InterruptedException {
+    return admission.commitRequest(UUID.randomUUID().toString(), command);
+  }
+}
