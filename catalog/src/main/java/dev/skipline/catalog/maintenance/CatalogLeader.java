@@ -1,5 +1,6 @@
 package dev.skipline.catalog.maintenance;
 
+import dev.skipline.catalog.state.TrialLimits;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.CatalogProtocol.ClientLease;
@@ -59,6 +60,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final RpcClient rpc;
 
   private final LeaseTable leases = new LeaseTable();
+  private final CommandAdmission admission;
   private final FailureDetector detector;
   private final RateLimiter capacityUpdates = RateLimiter.create(0.5);
   private final FileLocator locator = new FileLocator(() -> getServedLog().state());
@@ -89,6 +91,12 @@ public final class CatalogLeader implements AutoCloseable {
       List<NodeAddress> configuredMembers) {
     this.term = term;
     this.rpc = rpc;
+    admission =
+        new CommandAdmission(
+            term::getState,
+            term::commitRequest,
+            TrialLimits.MAX_CPU_TIME,
+            Runtime.getRuntime().maxMemory());
     detector = new FailureDetector(downtimes);
 
     markerWriter = new MarkerWriter(term, rpc::call, markerExecutor);
@@ -144,7 +152,7 @@ public final class CatalogLeader implements AutoCloseable {
           SqlState.CLUSTER_UNAVAILABLE,
           "all storage nodes that hold the commit markers are down");
     }
-    CommandResult result = term.commitRequest(request.requestId(), request.command());
+    CommandResult result = admission.commitRequest(request.requestId(), request.command());
     if (request.command() instanceof CatalogCommand.RegisterNode node && node.nodeId() != null) {
       // Marking may need this node's heartbeats, so the entry is only served. If it is lost, the
       // node registers again.

@@ -35,6 +35,8 @@ import java.util.stream.Stream;
  * Checks the preconditions of a {@link Commit} and applies it, reading only the days it touches.
  */
 final class CommitEditor {
+  private static final int EXACT_EXPIRY_LEVEL = 6;
+
   private record ProjectionDay(int projectionId, int day) {}
 
   private record CoveredLoad(int projectionId, int day, long loadNumber) {}
@@ -424,8 +426,11 @@ final class CommitEditor {
   private void checkExpired(long day) {
     int retentionDays = table.schema().retentionDays();
     long today = TimeUnit.MILLISECONDS.toDays(editor.entry.timeMillis());
+    // Members of an earlier release also accept the first kept day.
+    long firstKeptDay =
+        today - retentionDays + (editor.previous.featureLevel() >= EXACT_EXPIRY_LEVEL ? 0 : 1);
     checkPrecondition(
-        retentionDays > 0 && day != Part.NO_DAY && day <= today - retentionDays,
+        retentionDays > 0 && day != Part.NO_DAY && day < firstKeptDay,
         "day %d is within the retention of %d days",
         day,
         retentionDays);

@@ -229,8 +229,10 @@ class CatalogStateTest {
     commitLoad("a", BASE, INDEX);
     List<Part> parts = List.of(listParts(BASE).getFirst(), listParts(INDEX).getFirst());
     long tableId = catalog.getTable().schema().id();
-    catalog.changeSchema(new SchemaChange.SetRetention(tableId, 11));
-    assertRejected(prepareRemoval(parts).withRetention(), "within the retention");
+    for (int retentionDays : List.of(11, TestCatalog.TODAY - parts.getFirst().day())) {
+      catalog.changeSchema(new SchemaChange.SetRetention(tableId, retentionDays));
+      assertRejected(prepareRemoval(parts).withRetention(), "within the retention");
+    }
     catalog.changeSchema(new SchemaChange.SetRetention(tableId, 5));
     assertRejected(prepareRemoval(listParts(BASE)).withRetention(), "would cover");
 
