@@ -23,6 +23,7 @@ import dev.skipline.core.schema.User;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.ingest.rewrite.Retention;
+import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.storage.part.BucketLayout;
 import dev.skipline.storage.part.Part;
@@ -146,7 +147,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
           columns,
           (snapshot, rights) -> {
             Set<Long> tableIds =
-                snapshot.getTables().values().stream()
+                getState(snapshot).tables().values().stream()
                     .map(Table::schema)
                     .filter(table ->
                         Stream.of(
@@ -177,11 +178,13 @@ record SystemTables(CatalogClient catalog, FileClient files) {
           name,
           columns,
           (snapshot, _) ->
-              Cancellation.awaitBlockingRead(
-                      () -> rows.apply(((BrokerSnapshot) snapshot).lease().getState()),
-                      Stream::close)
+              Cancellation.awaitBlockingRead(() -> rows.apply(getState(snapshot)), Stream::close)
                   .map(this::boxRow)
                   .toList());
+    }
+
+    private static CatalogState getState(Snapshot snapshot) {
+      return ((BrokerSnapshot) snapshot).lease().getCommittedState();
     }
 
     private List<@Nullable Object> boxRow(R row) {

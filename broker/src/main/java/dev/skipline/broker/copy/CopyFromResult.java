@@ -1,13 +1,17 @@
 package dev.skipline.broker.copy;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
 import dev.skipline.broker.definition.TableDefinitions;
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.broker.transaction.Transaction;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.formats.InputOptions;
 import dev.skipline.ingest.coordinator.OverwriteOptions;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlStatement;
@@ -16,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A COPY FROM STDIN that awaits its data. */
 public final class CopyFromResult implements StatementResult.CopyIn {
@@ -31,7 +36,8 @@ public final class CopyFromResult implements StatementResult.CopyIn {
       QueryProcessor processor,
       Transaction transaction) {
     this.statement = statement;
-    table = processor.getTable(copy.table());
+    options = new HashMap<>(copy.options());
+    table = processor.getLoadTarget(copy.table(), copy.columnNames(), removeTableId(options));
     transaction.checkLoadable(table);
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
     InsertExecutor.authorizeLoad(
@@ -39,11 +45,26 @@ public final class CopyFromResult implements StatementResult.CopyIn {
         columns.isEmpty() ? table.columns() : columns,
         OverwriteOptions.isOverwrite(copy.options()),
         statement);
+    processor.addLoadTarget(copy.table(), table);
     statement.releaseSnapshot();
-    options = new HashMap<>(copy.options());
     options.putIfAbsent("timezone", statement.getSettings().getTimeZone().getId());
-    load = transaction.joinLoad(table, columns.isEmpty() ? table.columns() : columns);
+    boolean hasRows = !InputOptions.removeBoolean(new HashMap<>(options), "await_shards");
+    load =
+        transaction.joinLoad(
+            table,
+            columns.isEmpty() && hasRows ? table.columns() : columns,
+            statement.getSettings());
     load.prepareInput(options, statement.getContext());
+  }
+
+  private static @Nullable Long removeTableId(Map<String, String> options) {
+    String text = options.remove("table_id");
+    Long tableId = text == null ? null : Longs.tryParse(text);
+    if (text != null && tableId == null) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE, "TABLE_ID must be an integer, not \"%s\"", text);
+    }
+    return tableId;
   }
 
   @Override

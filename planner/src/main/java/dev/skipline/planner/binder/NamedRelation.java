@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import dev.skipline.core.access.Rights;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
@@ -9,15 +10,15 @@ import dev.skipline.sql.RelationName;
 import dev.skipline.sql.ViewText;
 import dev.skipline.storage.part.Table;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** What a name in a FROM clause denotes, unless that is a CTE. */
 public sealed interface NamedRelation {
   /** Returns the name with its schema. */
   RelationName name();
 
-  /** A table whose rows the broker computes when an operator reads it. */
-  record Computed(RelationName name, List<Column> columns, Supplier<Batch> rows)
+  /** A table whose rows the broker computes, for a reader's rights, when an operator reads it. */
+  record Computed(RelationName name, List<Column> columns, Function<Rights, Batch> rows)
       implements NamedRelation {}
 
   record Stored(RelationName name, Table table) implements NamedRelation {}
