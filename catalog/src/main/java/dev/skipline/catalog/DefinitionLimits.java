@@ -1,11 +1,7 @@
 package dev.skipline.catalog;
 
-import dev.skipline.core.access.DefaultAccess;
-import dev.skipline.core.access.ObjectAccess;
-import dev.skipline.core.access.AccessControl;
-import dev.skipline.core.schema.Namespace;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -14,10 +10,15 @@ import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.access.AccessChange;
+import dev.skipline.core.access.AccessControl;
+import dev.skipline.core.access.DefaultAccess;
+import dev.skipline.core.access.ObjectAccess;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.storage.part.Table;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -147,10 +148,8 @@ public final class DefinitionLimits {
     return definition instanceof ObjectAccess access
         ? access
             .streamGrants()
-            .mapToLong(grant ->
-                ENTRY_BYTES
-                    + countBytes(grant.grantee())
-                    + countBytes(grant.grantor()))
+            .mapToLong(
+                grant -> ENTRY_BYTES + countBytes(grant.grantee()) + countBytes(grant.grantor()))
             .sum()
         : CatalogCodec.encodeRecord(definition).length;
   }

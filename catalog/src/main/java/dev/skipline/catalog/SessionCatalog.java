@@ -259,7 +259,7 @@ public final class SessionCatalog implements Catalog {
     }
     try (CatalogLease lease = client.readState()) {
       var _ =
-          TransactionRules.applyStep(
+          TransactionRules.tryStep(
               lease.getState(),
               CatalogClient.authorizeCommand(command, authorizations),
               System.currentTimeMillis());
@@ -278,7 +278,7 @@ public final class SessionCatalog implements Catalog {
     DefinitionLimits.checkChange(before, change);
     long timeMillis = System.currentTimeMillis();
     TransactionRules.StepResult trial =
-        TransactionRules.applyStep(
+        TransactionRules.tryStep(
             before, CatalogClient.authorizeCommand(command, authorizations), timeMillis);
     boolean isTemporary =
         createsTemporaryTable(change)

@@ -1,21 +1,21 @@
 package dev.skipline.catalog;
 
-import java.util.stream.Stream;
-import java.math.BigInteger;
-import java.util.Random;
-import dev.skipline.catalog.state.LoadOrigin;
-import dev.skipline.catalog.state.LoadRecord;
-import dev.skipline.core.type.DataType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadOrigin;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.type.DataType;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,8 +55,7 @@ class DefinitionLimitsTest {
           createCommit().withRemovedLoads(List.of(loadId)).withRetainedParts(List.of()));
     }
     assertThat(catalog.getState().retained().removals()).hasSize(3);
-    assertThat(measureSnapshot())
-        .isLessThan(2 * QUERY_TEXT.length());
+    assertThat(measureSnapshot()).isLessThan(2 * QUERY_TEXT.length());
   }
 
   @Test
@@ -94,7 +93,8 @@ class DefinitionLimitsTest {
         createCommit()
             .withRemovedLoads(List.of("towers"))
             .withRestoredRemoval(catalog.getState().retained().removals().firstKey()));
-    LoadRecord restored = catalog.getState().getLoads(catalog.getTable().schema().id()).get("towers");
+    LoadRecord restored =
+        catalog.getState().getLoads(catalog.getTable().schema().id()).get("towers");
     assertThat(restored.digest()).isEqualTo("version_0");
     assertThat(restored.supersededDigests()).hasSize(99);
     assertThat(restored.files().listSupersededEntries()).hasSize(99 * fileCount);
@@ -104,7 +104,10 @@ class DefinitionLimitsTest {
   void keepsTheFirstFileNamesThatFit() {
     Random random = new Random(1);
     List<String> names =
-        Stream.generate(() -> new BigInteger(4000, random).toString(16)).limit(2000).sorted().toList();
+        Stream.generate(() -> new BigInteger(4000, random).toString(16))
+            .limit(2000)
+            .sorted()
+            .toList();
     LoadOrigin origin = LoadOrigin.of(null, null, null, names);
     assertThat(origin.packedFileNames().length()).isLessThanOrEqualTo(256 << 10);
     assertThat(origin.fileCount()).isEqualTo(2000);

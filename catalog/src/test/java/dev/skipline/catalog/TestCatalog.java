@@ -1,11 +1,10 @@
 package dev.skipline.catalog;
 
-import java.util.stream.IntStream;
-import dev.skipline.catalog.state.LoadedFiles;
-import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Applies commands to a state without any process, and builds the records that commits need. */
 public final class TestCatalog {

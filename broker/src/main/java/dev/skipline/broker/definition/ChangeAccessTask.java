@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.CatalogRelation;
+import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.access.ObjectPrivilege;
 import dev.skipline.core.access.Permission;
@@ -13,13 +14,16 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.sql.AccessStatement;
 import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.RoleName;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * rest.
  */
 record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
+  /** Bounds the product of a statement's lists. More changes could not fit one catalog entry. */
+  private static final int MAX_ENCODED_BYTES = 32 << 20;
+
   @Override
   public String getCommandTag() {
     return switch (statement) {
@@ -66,6 +73,7 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
         switch (statement) {
           case AccessStatement.GrantOnRelations(var names, var clause) ->
               names.stream()
+                  .distinct()
                   .map(name ->
                       bindGrant(
                           requireNonNull(
@@ -74,7 +82,8 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
                           clause,
                           context));
           case AccessStatement.GrantInSchemas(var names, var clause) -> {
-            names.forEach(name ->
+            Set<String> schemaNames = new LinkedHashSet<>(names);
+            schemaNames.forEach(name ->
                 context
                     .processor()
                     .getRights()
@@ -84,11 +93,13 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
                 .getCatalog()
                 .streamRelations()
                 .filter(relation ->
-                    names.contains(relation.schema()) && relation.kind() != RelationKind.INDEX)
+                    schemaNames.contains(relation.schema())
+                        && relation.kind() != RelationKind.INDEX)
                 .map(relation -> bindGrant(relation, clause, context));
           }
           case AccessStatement.GrantOnSchemas(var names, var clause) ->
               names.stream()
+                  .distinct()
                   .map(name ->
                       new AccessChange.ChangeGrants(
                           resolveSchema(name, context),
@@ -105,11 +116,14 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
           }
           case AccessStatement.AlterDefaultPrivileges alter ->
               alter.roles().stream()
+                  .distinct()
                   .flatMap(role -> bindDefaults(alter, context.resolveRoleName(role), context));
           case AccessStatement.GrantRoles(var action, var roles, var members) ->
               roles.stream()
+                  .distinct()
                   .flatMap(role ->
                       members.stream()
+                          .distinct()
                           .map(member ->
                               new AccessChange.ChangeMembership(
                                   action,
@@ -132,14 +146,32 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
                       resolveSchema(name, context), context.resolveRoleName(owner)));
           case AccessStatement.ReassignOwned(var roles, RoleName newOwner) ->
               roles.stream()
+                  .distinct()
                   .map(role ->
                       new AccessChange.ReassignOwned(
                           context.resolveRoleName(role), context.resolveRoleName(newOwner)));
           case AccessStatement.DropOwned(var roles, boolean cascades) ->
               roles.stream()
+                  .distinct()
                   .map(role -> new AccessChange.DropOwned(context.resolveRoleName(role), cascades));
         };
-    return changes.<SchemaChange>map(SchemaChange.ChangeAccess::new).toList();
+    return collectChanges(changes);
+  }
+
+  private static List<SchemaChange> collectChanges(Stream<? extends AccessChange> changes) {
+    List<SchemaChange> collected = new ArrayList<>();
+    AtomicLong byteCount = new AtomicLong();
+    changes.forEachOrdered(change -> {
+      Cancellation.checkCurrent();
+      SchemaChange.ChangeAccess wrapped = new SchemaChange.ChangeAccess(change);
+      if (byteCount.addAndGet(CatalogCodec.encodeRecord(wrapped).length) > MAX_ENCODED_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the statement names too many combinations of roles and objects; divide it into smaller ones");
+      }
+      collected.add(wrapped);
+    });
+    return collected;
   }
 
   private static Securable resolveSchema(String name, DefinitionContext context) {
@@ -178,6 +210,7 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
           SqlState.INVALID_GRANT_OPERATION, "cannot use IN SCHEMA with ON SCHEMAS");
     }
     return alter.schemaNames().stream()
+        .distinct()
         .map(name ->
             new AccessChange.ChangeDefaultGrants(
                 roleName, alter.kind(), resolveSchema(name, context).name(), clause));
@@ -220,7 +253,7 @@ record ChangeAccessTask(AccessStatement statement) implements DefinitionTask {
         clause.action(),
         List.copyOf(permissions),
         clause.privileges().getFirst().privilege() == null,
-        clause.grantees().stream().map(context::resolveRoleName).toList(),
+        clause.grantees().stream().map(context::resolveRoleName).distinct().toList(),
         clause.cascades());
   }
 }

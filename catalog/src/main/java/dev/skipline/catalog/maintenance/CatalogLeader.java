@@ -1,6 +1,5 @@
 package dev.skipline.catalog.maintenance;
 
-import dev.skipline.catalog.state.TrialLimits;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.CatalogProtocol.ClientLease;
@@ -22,6 +21,7 @@ import dev.skipline.catalog.state.CommandResult;
 import dev.skipline.catalog.state.NodeHealth;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.catalog.state.Tombstone;
+import dev.skipline.catalog.state.TrialLimits;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;

@@ -66,8 +66,8 @@ final class LoadRecordLimits {
       Map<Long, Long> sizes = new HashMap<>(reservedBytes.asMap());
       state
           .loads()
-          .forEach((tableId, loads) ->
-              sizes.merge(tableId, tableSizes.getUnchecked(loads), Long::sum));
+          .forEach(
+              (tableId, loads) -> sizes.merge(tableId, tableSizes.getUnchecked(loads), Long::sum));
       for (Removal removal : state.retained().removals().values()) {
         sizes.merge(removal.schema().id(), removalSizes.getUnchecked(removal.loads()), Long::sum);
       }

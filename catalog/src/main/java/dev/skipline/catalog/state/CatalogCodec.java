@@ -52,6 +52,7 @@ public final class CatalogCodec {
           Map.entry(CatalogCommand.StageParts.class, "stage_parts"),
           Map.entry(CatalogCommand.PublishCommit.class, "publish_commit"),
           Map.entry(CatalogCommand.AgeRemovals.class, "age_removals"),
+          Map.entry(CatalogCommand.RefuseRequest.class, "refuse_request"),
           Map.entry(CatalogCommand.AdvanceErasure.class, "advance_erasure"),
           Map.entry(CatalogCommand.RecordBroker.class, "record_broker"),
           Map.entry(CatalogCommand.RemoveBroker.class, "remove_broker"),

@@ -25,6 +25,7 @@ public sealed interface CatalogCommand
         CatalogCommand.StageParts,
         CatalogCommand.PublishCommit,
         CatalogCommand.AgeRemovals,
+        CatalogCommand.RefuseRequest,
         CatalogCommand.SetRecoveryInfo,
         CatalogCommand.SetReplicaCount,
         CatalogCommand.RaiseFeatureLevel,
@@ -119,6 +120,12 @@ public sealed interface CatalogCommand
    */
   @Tag(9)
   record AgeRemovals(long endRemovalId, long elapsedMillis) implements CatalogCommand {}
+
+  /** Takes the place of a request that the leader has refused, and is rejected with its error. */
+  @Tag(25)
+  record RefuseRequest(SqlState errorState, String errorMessage) implements CatalogCommand {
+    public static final int FEATURE_LEVEL = 6;
+  }
 
   /** Is rejected if the record has changed since {@code recovery.position()}. */
   @Tag(10)

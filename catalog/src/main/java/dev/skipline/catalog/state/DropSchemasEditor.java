@@ -4,6 +4,7 @@ import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.storage.part.Table;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,10 +18,14 @@ final class DropSchemasEditor {
 
   static void applyChange(StateEditor editor, SchemaChange.DropSchemas change) {
     Namespace namespace = editor.namespace;
-    change.names().forEach(namespace::checkSchema);
+    Set<String> names = new LinkedHashSet<>(change.names());
+    if (names.isEmpty() && namespace.droppedSchemas().size() <= RECENT_SCHEMA_COUNT) {
+      return;
+    }
+    names.forEach(namespace::checkSchema);
     List<String> relationNames =
         CreateSchemaEditor.streamLiveNames(editor)
-            .filter(name -> change.names().contains(namespace.getSchemaName(name)))
+            .filter(name -> names.contains(namespace.getSchemaName(name)))
             .toList();
     if (!change.cascades() && !relationNames.isEmpty()) {
       String name = relationNames.getFirst();
@@ -58,7 +63,6 @@ final class DropSchemasEditor {
               .retainAll(restorableSchemas);
           copy.droppedSchemas.addAll(change.names());
         });
-    editor.namespace =
-        editor.namespace.withAccess(editor.namespace.access().withoutSchemas(change.names()));
+    editor.namespace = editor.namespace.withAccess(editor.namespace.access().withoutSchemas(names));
   }
 }

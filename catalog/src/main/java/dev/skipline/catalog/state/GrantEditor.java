@@ -1,13 +1,11 @@
 package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Maps;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import java.util.LinkedHashSet;
-import java.util.Collection;
-import java.util.ArrayList;
+
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.access.AccessControl;
 import dev.skipline.core.access.DefaultAccess;
@@ -19,9 +17,12 @@ import dev.skipline.core.access.Rights;
 import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,7 +73,10 @@ final class GrantEditor {
 
   /** A column's grants depend only on each other and on those of the whole object. */
   private ObjectAccess changeColumns(
-      Rights actor, Securable object, ObjectAccess access, Map<Integer, List<Permission>> byColumn) {
+      Rights actor,
+      Securable object,
+      ObjectAccess access,
+      Map<Integer, List<Permission>> byColumn) {
     Map<Integer, List<Grant>> grantsByColumn =
         access.streamGrants().collect(Collectors.groupingBy(GrantEditor::getColumnId));
     ObjectAccess objectAccess =
@@ -138,12 +142,14 @@ final class GrantEditor {
    * Returns the nearest inherited role with the most grant options. An administrator acts as the
    * owner.
    */
-  private static String chooseGrantor(Rights actor, ObjectAccess access, List<Permission> permissions) {
+  private static String chooseGrantor(
+      Rights actor, ObjectAccess access, List<Permission> permissions) {
     return actor.isAdministrator()
         ? access.owner()
         : Collections.max(
             actor.listInheritedRoles(),
-            Comparator.comparingInt(role -> listGrantable(actor, access, role, permissions).size()));
+            Comparator.comparingInt(
+                role -> listGrantable(actor, access, role, permissions).size()));
   }
 
   private static List<Permission> listGrantable(
@@ -201,7 +207,11 @@ final class GrantEditor {
 
   /** A cycle of grant options would outlast the revocation of its source. */
   private static void checkNoCycle(
-      Rights actor, ObjectAccess access, String grantor, String grantee, List<Permission> permissions) {
+      Rights actor,
+      ObjectAccess access,
+      String grantor,
+      String grantee,
+      List<Permission> permissions) {
     ObjectAccess remaining =
         revokeGrants(actor, access, grant -> grant.grantee().equals(grantee), false, true);
     Rights rights = actor.resolveRole(grantor);

@@ -26,7 +26,11 @@ public final class NameCollector {
   public static @Nullable ResolvedNames collectNames(SchemaChange change, CatalogState snapshot) {
     NameCollector collector = new NameCollector(snapshot);
     collector.addChange(change);
-    Set<Long> droppedIds = collector.dropsImplicitly ? collector.collectDroppedIds(change) : null;
+    Set<Long> droppedIds =
+        collector.dropsImplicitly
+            ? TrialLimits.runTrial(
+                TrialLimits.MAX_CPU_TIME, () -> collector.collectDroppedIds(change))
+            : null;
     return collector.bindings.isEmpty() && droppedIds == null
         ? null
         : new ResolvedNames(List.copyOf(collector.bindings), droppedIds);

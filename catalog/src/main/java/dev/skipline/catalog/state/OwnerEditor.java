@@ -1,8 +1,7 @@
 package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNullElse;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Streams;
+
 import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.access.AccessControl;
 import dev.skipline.core.access.DefaultAccess;
@@ -21,9 +20,7 @@ import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Gives objects their owners and first grants, and finds the objects that depend on a role. */
@@ -37,7 +34,8 @@ record OwnerEditor(StateEditor editor) {
       RelationIndex index = editor.getRelationIndex();
       AccessControl control = editor.namespace.access();
       if (!index.isAccessPruned) {
-        control = control.updateRelations((key, entry) -> index.isLiveOrRestorable(key) ? entry : null);
+        control =
+            control.updateRelations((key, entry) -> index.isLiveOrRestorable(key) ? entry : null);
       }
       index.isAccessPruned =
           object.kind() != Securable.Kind.RELATION || index.isLiveOrRestorable(object.key());
@@ -275,8 +273,7 @@ record OwnerEditor(StateEditor editor) {
       return;
     }
     Predicate<ObjectAccess> namesRole =
-        access ->
-            access.owner().equals(roleName) || access.hasGrantNaming(roleName);
+        access -> access.owner().equals(roleName) || access.hasGrantNaming(roleName);
     AccessControl control = editor.namespace.access();
     Optional<String> dependent =
         Stream.concat(
@@ -295,17 +292,16 @@ record OwnerEditor(StateEditor editor) {
           dependent.get());
     }
     putControl(
-        control.updateRelations(
-                (_, access) ->
-                    !namesRole.test(access)
-                        ? access
-                        : access.owner().equals(roleName)
-                            ? access.withOwner(AccessControl.ADMINISTRATORS)
-                            : GrantEditor.revokeGrants(
-                                editor.getActor(),
-                                access,
-                                grant -> grant.namesRole(roleName),
-                                false,
-                                true)));
+        control.updateRelations((_, access) ->
+            !namesRole.test(access)
+                ? access
+                : access.owner().equals(roleName)
+                    ? access.withOwner(AccessControl.ADMINISTRATORS)
+                    : GrantEditor.revokeGrants(
+                        editor.getActor(),
+                        access,
+                        grant -> grant.namesRole(roleName),
+                        false,
+                        true)));
   }
 }

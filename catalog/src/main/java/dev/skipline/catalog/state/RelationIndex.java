@@ -6,7 +6,6 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +47,9 @@ final class RelationIndex {
 
   @SuppressWarnings("ReferenceEquality")
   boolean isCurrent(StateEditor editor) {
-    return tables == editor.tables && views == editor.namespace.views() && retained == editor.retained;
+    return tables == editor.tables
+        && views == editor.namespace.views()
+        && retained == editor.retained;
   }
 
   /** Returns the views, and then each table with its materialized views. */

@@ -1,7 +1,7 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.Projection;
 import dev.skipline.core.codec.Tag;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import java.util.List;
 import java.util.Set;
@@ -11,10 +11,10 @@ import java.util.stream.Collectors;
  * Rows or a column that one commit removed, and that stay restorable until their grace period ends.
  *
  * @param id never reused
- * @param schema the definition of a dropped table. Otherwise it has only the ID and name of the table
- *     and of the projections of {@code parts}, since a snapshot has one copy per removal.
- * @param loads the removed loads, without the content that they superseded; for a dropped table, all
- *     its load records
+ * @param schema the definition of a dropped table. Otherwise it has only the ID and name of the
+ *     table and of the projections of {@code parts}, since a snapshot has one copy per removal.
+ * @param loads the removed loads, without the content that they superseded; for a dropped table,
+ *     all its load records
  * @param parts parts of the {@link RetainedPartSet} that hold the removed rows and no others. The
  *     base layout is complete; a projection may lack any (day, load) pair.
  * @param remainingMillis the rest of the grace period
@@ -43,7 +43,15 @@ public record Removal(
             .filter(projection -> projectionIds.contains(projection.id()))
             .<Projection>map(projection ->
                 new Projection.Rollup(
-                    projection.id(), projection.name(), false, List.of(), List.of(), "", null, 0, null))
+                    projection.id(),
+                    projection.name(),
+                    false,
+                    List.of(),
+                    List.of(),
+                    "",
+                    null,
+                    0,
+                    null))
             .toList();
     return new TableSchema(
         schema.id(), schema.name(), schema.epoch(), List.of(), null, List.of(), projections, 0);

@@ -1,6 +1,5 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Part;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.Namespace;
-import java.util.HashSet;
 import dev.skipline.core.access.AccessChange;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 

@@ -64,6 +64,7 @@ final class StateEditor {
   int allocatedProjectionIdCount;
   private CatalogCommand.@Nullable WithReservedIds reservation;
   private @Nullable User actor;
+  private @Nullable RelationIndex relationIndex;
 
   StateEditor(CatalogState previous, CatalogEntry entry) {
     this(previous, entry, false);
@@ -145,6 +146,8 @@ final class StateEditor {
       case CatalogCommand.StageRestore command -> RestoreEditor.stagePiece(this, command);
       case CatalogCommand.PublishRestore command ->
           value = RestoreEditor.publishRestore(this, command);
+      case CatalogCommand.RefuseRequest(SqlState errorState, String errorMessage) ->
+          throw new SqlException(errorState, errorMessage);
       case CatalogCommand.AgeRemovals command -> new RemovalEditor(this).ageRemovals(command);
       case CatalogCommand.AdvanceErasure command -> new ErasureEditor(this).advanceErasure(command);
       case CatalogCommand.RecordBroker(var broker) -> new ErasureEditor(this).recordBroker(broker);
@@ -191,6 +194,14 @@ final class StateEditor {
     return actor == null || actor.hasPrivilege(User.Privilege.ADMIN)
         ? Rights.ofAdministrators(users, namespace)
         : new Rights(users.getOrDefault(actor.name(), actor), users, namespace);
+  }
+
+  /** Returns the relations with the changes of this entry so far. */
+  RelationIndex getRelationIndex() {
+    if (relationIndex == null || !relationIndex.isCurrent(this)) {
+      relationIndex = new RelationIndex(this);
+    }
+    return relationIndex;
   }
 
   private long beginWrite(long tableId) {
@@ -345,6 +356,7 @@ final class StateEditor {
       retained = retained.withHolds(retained.holds().putPart(held));
       return;
     }
+    TrialLimits.recordReleasedFiles(held.part().segments().size() + 1);
     for (StoredFile file : CatalogState.listFiles(held.part())) {
       file.replicas().forEach(nodeId -> releaseReplica(file, nodeId));
     }

@@ -28,6 +28,13 @@ public final class TransactionRules {
         editor.buildIntermediate(), editor.allocatedIdCount, editor.allocatedProjectionIdCount);
   }
 
+  /**
+   * Like {@link #applyStep} within the {@link TrialLimits}, for the first application of a step.
+   */
+  public static StepResult tryStep(CatalogState state, CatalogCommand step, long timeMillis) {
+    return TrialLimits.runTrial(TrialLimits.MAX_CPU_TIME, () -> applyStep(state, step, timeMillis));
+  }
+
   /** Returns {@code state} with a session's temporary tables, and their loads by table ID. */
   public static CatalogState addTables(
       CatalogState state,

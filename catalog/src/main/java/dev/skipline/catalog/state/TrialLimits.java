@@ -6,7 +6,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -56,11 +55,7 @@ public final class TrialLimits {
           limits.checkLimits();
           return result;
         };
-    try {
-      return CompletableFuture.supplyAsync(task, EXECUTOR).join();
-    } catch (CompletionException wrapper) {
-      throw SqlException.from(wrapper);
-    }
+    return SqlException.joinFuture(CompletableFuture.supplyAsync(task, EXECUTOR));
   }
 
   /** Ends a trial that has used up its time. Call it in each loop whose length a user chooses. */

@@ -102,7 +102,8 @@ class AccessChangeTest {
   }
 
   private AccessChange createRandomChange(List<String> roles, List<Securable> tables) {
-    Action action = random.nextBoolean() ? Action.GRANT_WITH_OPTION : choose(List.of(Action.values()));
+    Action action =
+        random.nextBoolean() ? Action.GRANT_WITH_OPTION : choose(List.of(Action.values()));
     List<Permission> permissions =
         IntStream.range(0, 1 + random.nextInt(3))
             .mapToObj(_ ->
@@ -137,7 +138,8 @@ class AccessChangeTest {
   private List<String> createRoles(int count) {
     List<String> names = IntStream.range(0, count).mapToObj(index -> "role_" + index).toList();
     names.forEach(name ->
-        catalog.changeSchema(new SchemaChange.CreateUser(new User(name, name.hashCode(), "", Set.of()))));
+        catalog.changeSchema(
+            new SchemaChange.CreateUser(new User(name, name.hashCode(), "", Set.of()))));
     return names;
   }
 

@@ -1,16 +1,14 @@
 package dev.skipline.core.access;
 
-import java.util.Set;
-import java.util.function.BiFunction;
-import org.pcollections.TreePMap;
-import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import dev.skipline.core.schema.Namespace;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /**
  * The owners and grants of all objects. An object without an entry belongs to {@link
