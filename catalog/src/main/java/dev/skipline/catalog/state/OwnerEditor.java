@@ -269,7 +269,8 @@ record OwnerEditor(StateEditor editor) {
    * name gets nothing.
    */
   void releaseRole(String roleName) {
-    if (roleName.equals(AccessControl.ADMINISTRATORS)) {
+    if (roleName.equals(AccessControl.ADMINISTRATORS)
+        || !editor.getRelationIndex().namesRole(editor.namespace.access(), roleName)) {
       return;
     }
     Predicate<ObjectAccess> namesRole =

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.access.AccessControl;
 import dev.skipline.core.access.Securable;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
@@ -23,6 +24,8 @@ final class RelationIndex {
   private @Nullable Map<Long, Securable> relationsByKey;
   private @Nullable Set<Long> restorableKeys;
   private @Nullable Map<String, Securable> securablesByName;
+  private @Nullable AccessControl indexedControl;
+  private Set<String> roleNames = Set.of();
 
   /** Whether each entry of the access control is that of a live or restorable relation. */
   boolean isAccessPruned;
@@ -104,6 +107,16 @@ final class RelationIndex {
       }
     }
     return securablesByName.get(storedName);
+  }
+
+  /** Returns whether {@code roleName} is an owner, grantee or grantor in {@code control}. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean namesRole(AccessControl control, String roleName) {
+    if (control != indexedControl) {
+      indexedControl = control;
+      roleNames = control.collectRoleNames();
+    }
+    return roleNames.contains(roleName);
   }
 
   private static Map<Long, Securable> indexByKey(List<Securable> securables) {

@@ -1,5 +1,8 @@
 package dev.skipline.core.access;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
+import java.util.HashSet;
 import com.google.common.collect.Maps;
 import dev.skipline.core.schema.Namespace;
 import java.util.List;
@@ -129,6 +132,22 @@ public record AccessControl(
         defaults.stream()
             .filter(entry -> entry.schemaName() == null || !names.contains(entry.schemaName()))
             .toList());
+  }
+
+  /** Returns the owners, grantees and grantors of all stored entries. */
+  public Set<String> collectRoleNames() {
+    Set<String> names = new HashSet<>();
+    for (ObjectAccess access :
+        Iterables.concat(
+            List.of(database),
+            schemas.values(),
+            relations.values(),
+            Lists.transform(defaults, DefaultAccess::access))) {
+      names.add(access.owner());
+      names.addAll(access.grants().keySet());
+      access.streamGrants().forEach(grant -> names.add(grant.grantor()));
+    }
+    return names;
   }
 
   /** Returns the stored or built-in {@link DefaultAccess#access}. */
