@@ -1,10 +1,10 @@
 package dev.skipline.core.access;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Iterables;
-import java.util.HashSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.skipline.core.schema.Namespace;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package dev.skipline.integration.client;
 
-import java.util.stream.IntStream;
 import static dev.skipline.integration.TestCluster.copyCsv;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
@@ -33,6 +32,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -746,7 +746,8 @@ class AccessControlTest {
       executeSql(admin, "CREATE TABLE bulk.wide (" + String.join(" int, ", columns) + " int)");
       executeSql(admin, "CREATE ROLE " + String.join("; CREATE ROLE ", roles));
 
-      String grantAll = "GRANT ALL (%s) ON bulk.wide TO %s".formatted(String.join(", ", columns), roleList);
+      String grantAll =
+          "GRANT ALL (%s) ON bulk.wide TO %s".formatted(String.join(", ", columns), roleList);
       assertFails(admin, grantAll, "54000");
       assertFails(admin, "BEGIN; " + grantAll, "54000");
       executeSql(admin, "ROLLBACK");
