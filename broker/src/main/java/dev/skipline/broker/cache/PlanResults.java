@@ -8,7 +8,6 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.join.SharedArrays;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -166,7 +165,7 @@ public final class PlanResults {
   private ResultCache.Plan digestPlan(Plan plan) {
     var definition =
         new Definition(
-            SemanticsVersion.CACHE_VERSION, nameArrays(plan, SharedArrays.createNamer()), tableIds);
+            cache.getKeyVersion(), nameArrays(plan, SharedArrays.createNamer()), tableIds);
     return new ResultCache.Plan(
         TaskMemory.callScoped(
             () -> Hashing.sha256().hashBytes(RecordCodec.encode(Definition.class, definition))));
