@@ -137,6 +137,24 @@ public final class Parameters {
     }
   }
 
+  /**
+   * Throws if {@code value} is a parameter that was untyped when it was bound, and another use has
+   * since given it a type other than {@code type}, through which its value would pass.
+   */
+  void checkInferredType(Expression value, DataType type) {
+    int number = value.type().equals(DataType.UNKNOWN) ? findNumber(value) : 0;
+    DataType inferred = number > 0 ? types.get(number - 1) : DataType.UNKNOWN;
+    if (!inferred.equals(DataType.UNKNOWN)
+        && !getParameterType(inferred).equals(getParameterType(type))) {
+      throw SqlException.of(
+          SqlState.AMBIGUOUS_PARAMETER,
+          "inconsistent types deduced for parameter $%d: %s versus %s",
+          number,
+          inferred,
+          type);
+    }
+  }
+
   /** Records the types that coercion gave to parameters in {@code expression}, and returns it. */
   Expression inferTypes(Expression expression) {
     if (types.isEmpty()) {
@@ -154,8 +172,13 @@ public final class Parameters {
     if (number > 0 && types.get(number - 1).equals(DataType.UNKNOWN)) {
       types.set(
           number - 1,
-          stringTypes.getOrDefault(number, StringType.TEXT).applyTo(removeModifiers(type)));
+          stringTypes.getOrDefault(number, StringType.TEXT).applyTo(getParameterType(type)));
     }
+  }
+
+  /** As an inet, the value for a cidr would lose its host bits instead of being refused. */
+  private static DataType getParameterType(DataType targetType) {
+    return targetType.equals(DataType.CIDR) ? targetType : removeModifiers(targetType);
   }
 
   /** A value compared with a numeric(p,s) or varchar(n) column must not be rounded or refused. */
