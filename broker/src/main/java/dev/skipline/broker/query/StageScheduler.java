@@ -1,5 +1,6 @@
 package dev.skipline.broker.query;
 
+import dev.skipline.planner.optimizer.SecurityBarriers;
 import com.google.common.base.Predicates;
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
@@ -129,6 +130,9 @@ final class StageScheduler {
    * rest.
    */
   ExecutablePlan runStages(Plan bound, PlanContext context, MemoryBudget memory) {
+    if (context.hasSecurityBarrier() && SecurityBarriers.testsHiddenRows(bound)) {
+      query.getRowReadLimit().disableLimit();
+    }
     StagedPlan plan = new StagedPlan(bound, context);
     Map<Integer, MemoryBudget> budgetsByStage = new HashMap<>();
     for (StagedPlan.Stage stage = plan.findNextStage();

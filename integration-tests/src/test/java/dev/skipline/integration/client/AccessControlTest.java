@@ -305,7 +305,6 @@ class AccessControlTest {
   }
 
   @Test
-  @ExpectedFailure("N301")
   void rowLimitDoesNotDistinguishAHiddenValueFromAnAbsentOne() throws Exception {
     cluster.executeSql("CREATE WORKLOAD GROUP limited WITH (max_rows_read = 1)");
     cluster.executeSql("CREATE USER lim PASSWORD 'secret' IN ROLE analysts");
@@ -314,6 +313,8 @@ class AccessControlTest {
       String query = "SELECT id FROM mart.computed WHERE code = ";
       assertThat(describeOutcome(limited, query + "'classified'"))
           .isEqualTo(describeOutcome(limited, query + "'unknown'"));
+      assertThat(describeOutcome(limited, "SELECT id FROM mart.computed")).isEqualTo("53400");
+      assertThat(describeOutcome(limited, "SELECT id FROM mart.masked WHERE id > 0")).isEqualTo("53400");
     }
   }
 
