@@ -1,6 +1,5 @@
 package dev.skipline.formats;
 
-import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.TypeKind;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 
 /**
  * Finds the delimiter and the header of a lenient CSV input. An option always wins. Without one, a

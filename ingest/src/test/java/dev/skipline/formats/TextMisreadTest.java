@@ -164,12 +164,14 @@ class TextMisreadTest {
           05/Jan/2027:10:00:00 +0100              ! 09:00:00
           """)
   void readsTheTimesThatProgramsWrite(String value, String expected) throws IOException {
-    assertThat(decodeCsv("s", "detect=on", "a\n" + value)).containsExactly("2027-01-05 " + expected + "+00");
+    assertThat(decodeCsv("s", "detect=on", "a\n" + value))
+        .containsExactly("2027-01-05 " + expected + "+00");
   }
 
   @Test
   void readsDurationsWithDays() throws IOException {
-    assertThat(decodeCsv("i", "detect=on duration_unit=s", "a\n0 days 00:02:05\n\"1 day, 0:00:01\""))
+    assertThat(
+            decodeCsv("i", "detect=on duration_unit=s", "a\n0 days 00:02:05\n\"1 day, 0:00:01\""))
         .containsExactly("125", "86401");
   }
 

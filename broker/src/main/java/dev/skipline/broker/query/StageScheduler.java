@@ -1,6 +1,5 @@
 package dev.skipline.broker.query;
 
-import dev.skipline.planner.optimizer.SecurityBarriers;
 import com.google.common.base.Predicates;
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
@@ -27,6 +26,7 @@ import dev.skipline.planner.fragment.FragmentedPlan;
 import dev.skipline.planner.fragment.Fragmenter;
 import dev.skipline.planner.optimizer.OptimizerPolicy;
 import dev.skipline.planner.optimizer.RowEstimates;
+import dev.skipline.planner.optimizer.SecurityBarriers;
 import dev.skipline.planner.optimizer.StagedPlan;
 import dev.skipline.planner.plan.PlanContext;
 import java.util.ArrayList;

@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.skipline.integration.CommandResult;
-import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -314,7 +313,8 @@ class AccessControlTest {
       assertThat(describeOutcome(limited, query + "'classified'"))
           .isEqualTo(describeOutcome(limited, query + "'unknown'"));
       assertThat(describeOutcome(limited, "SELECT id FROM mart.computed")).isEqualTo("53400");
-      assertThat(describeOutcome(limited, "SELECT id FROM mart.masked WHERE id > 0")).isEqualTo("53400");
+      assertThat(describeOutcome(limited, "SELECT id FROM mart.masked WHERE id > 0"))
+          .isEqualTo("53400");
     }
   }
 
