@@ -22,7 +22,7 @@ public final class InputReport {
   private boolean refusesRepeatedHeaders;
   private RowExtent extent = RowExtent.EMPTY;
   private boolean isLoneEndMarker;
-  private boolean isBlank;
+  private boolean countsBlankRows = true;
 
   public InputReport(String fileName) {
     this.fileName = fileName;
@@ -92,14 +92,18 @@ public final class InputReport {
     return extent.rowCount() > 0;
   }
 
-  /** Records that all rows are blank, which a decoder of protocol version 4 does not report. */
-  synchronized void markBlank() {
-    isBlank = true;
+  /** Records that a decoder may be of protocol version 4, which reports no blank rows. */
+  public synchronized void markBlankRowsUncounted() {
+    countsBlankRows = false;
+  }
+
+  public synchronized boolean countsBlankRows() {
+    return countsBlankRows;
   }
 
   /** Returns whether some row has a field that is not blank. */
   public synchronized boolean hasContent() {
-    return !isBlank && extent.rowCount() > findings.blankRowCount();
+    return extent.rowCount() > findings.blankRowCount();
   }
 
   public synchronized void addFindings(DecodeFindings splitFindings) {

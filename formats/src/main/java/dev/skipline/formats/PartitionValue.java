@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -81,6 +82,17 @@ public record PartitionValue(Column column, String text) {
               HIVE_NULL));
     }
     var _ = parseValue(fileName, options);
+  }
+
+  /** Returns the value with one spelling for all directories that give it. */
+  public PartitionValue normalizeText(String fileName, ValueOptions options) {
+    Vector value = parseValue(fileName, options);
+    if (value.isNull(0)) {
+      return new PartitionValue(column, HIVE_NULL);
+    }
+    ByteArrayList output = new ByteArrayList();
+    TextFormat.UTC.formatRow(column.type(), value, 0, output);
+    return new PartitionValue(column, new String(output.toByteArray(), UTF_8));
   }
 
   /** Returns a vector of one row. */

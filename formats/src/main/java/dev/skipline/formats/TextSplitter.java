@@ -14,9 +14,6 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
 
   private final TextDialect dialect;
 
-  /** Whether a scanned record has a byte other than a separator, a quote or white space. */
-  private boolean hasValue;
-
   private TextSplitter(TextDialect dialect) {
     this.dialect = dialect;
   }
@@ -50,26 +47,10 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
     reader.skipRecords(header.skippedRecords());
     TextSplitter splitter = new TextSplitter(header.dialect());
     reader.transferSplits(
-        (bytes, length, isEndOfInput, firstRow) -> {
-          splitter.searchValue(bytes, length);
-          return splitter.scanRecords(bytes, length, isEndOfInput, firstRow);
-        },
+        splitter::scanRecords,
         blocks ->
             new RecordSplit(context, header.dialect(), header.layout(), header.names(), blocks),
         sink);
-    if (!splitter.hasValue) {
-      report.markBlank();
-    }
-  }
-
-  private void searchValue(byte[] bytes, int length) {
-    for (int index = 0; index < length && !hasValue; index++) {
-      byte value = bytes[index];
-      hasValue =
-          value != dialect.delimiter()
-              && RecordTokenizer.isVisible(value)
-              && !(dialect.isCsv() && value == dialect.quote());
-    }
   }
 
   /** Buffers the first two records, and returns {@code dialect} with the input's terminator. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cleanLoadVersion the first load version whose files lack the rows; 0 while purging
  * @param endWriteId the writes with lower IDs began before the current phase
  * @param unconfirmedNodeIds the storage nodes that the current phase has yet to check
+ * @param isInLoadRecords true if its commit applied {@link LoadRecord#recordErasure}; else null
  */
 public record Erasure(
     long id,
@@ -26,7 +27,7 @@ public record Erasure(
     long cleanLoadVersion,
     long endWriteId,
     List<Integer> unconfirmedNodeIds,
-    @Nullable Long completionMillis) {
+    @Nullable Long completionMillis, @Nullable Boolean isInLoadRecords) {
   /** The feature level of erasures and of the records of brokers. */
   public static final int FEATURE_LEVEL = 5;
 
@@ -46,7 +47,11 @@ public record Erasure(
   }
 
   static Erasure create(long id, long tableId, String tableName, long timeMillis) {
-    return new Erasure(id, tableId, tableName, timeMillis, Phase.PURGING, 0, 0, 0, List.of(), null);
+    return create(id, tableId, tableName, timeMillis, false);
+  }
+
+  static Erasure create(long id, long tableId, String tableName, long timeMillis, boolean isInLoadRecords) {
+    return new Erasure(id, tableId, tableName, timeMillis, Phase.PURGING, 0, 0, 0, List.of(), null, isInLoadRecords ? true : null);
   }
 
   /** Whether {@code part}, of this erasure's table, must be rewritten for it. */

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.storage.part.Table;
 import dev.skipline.catalog.state.Erasure.Phase;
 import dev.skipline.catalog.state.ErasureLog.BrokerRecord;
 import dev.skipline.core.error.SqlException;
@@ -36,19 +37,22 @@ final class ErasureEditor {
         new RemovalEditor(editor).purgeRemoval(removal.id());
       }
     }
-    // The predicate has not seen the rows of lost files, which a repetition of their load has.
+    boolean isInLoadRecords = editor.previous.featureLevel() >= LoadRecord.FEATURE_LEVEL;
+    Table table = editor.getTable(tableId);
     LoadEditor.updateLoads(
         editor,
         tableId,
         editor.previous.getLoads(tableId).values().stream()
-            .filter(LoadRecord::incomplete)
+            .filter(load -> isInLoadRecords || load.incomplete())
             .map(LoadRecord::loadNumber)
             .collect(Collectors.toSet()),
         load ->
-            load.withOverwrites(
-                load.getOverwrites()
-                    .recordDeletion(0, 0, List.of(), editor.retained.removals().keySet())));
-    addErasure(tableId);
+            isInLoadRecords
+                ? load.recordErasure(table)
+                : load.withOverwrites(
+                    load.getOverwrites()
+                        .recordDeletion(0, 0, List.of(), editor.retained.removals().keySet())));
+    addErasure(tableId, isInLoadRecords);
   }
 
   void recordRestore() {
@@ -62,12 +66,16 @@ final class ErasureEditor {
   }
 
   void addErasure(long tableId) {
+    addErasure(tableId, false);
+  }
+
+  private void addErasure(long tableId, boolean isInLoadRecords) {
     List<Erasure> erasures = new ArrayList<>(editor.erasures.erasures());
     if (erasures.size() >= MAX_ERASURE_COUNT && erasures.getFirst().phase() == Phase.COMPLETE) {
       erasures.removeFirst();
     }
     String tableName = editor.getTable(tableId).schema().name();
-    erasures.add(Erasure.create(editor.nextId++, tableId, tableName, editor.entry.timeMillis()));
+    erasures.add(Erasure.create(editor.nextId++, tableId, tableName, editor.entry.timeMillis(), isInLoadRecords));
     editor.erasures = editor.erasures.withErasures(erasures);
   }
 
@@ -117,7 +125,7 @@ final class ErasureEditor {
         List.copyOf(nodeIds),
         phase == erasure.phase() || phase != Phase.COMPLETE
             ? erasure.completionMillis()
-            : Long.valueOf(editor.entry.timeMillis()));
+            : Long.valueOf(editor.entry.timeMillis()), erasure.isInLoadRecords());
   }
 
   void recordBroker(BrokerRecord broker) {

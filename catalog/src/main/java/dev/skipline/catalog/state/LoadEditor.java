@@ -203,9 +203,12 @@ final class LoadEditor {
     editor.loads = editor.loads.minus(commit.tableId()).plus(commit.tableId(), loads);
   }
 
-  /** Throws if {@code load} would bring back rows that were deleted from {@code replaced}. */
+  /**
+   * Throws if {@code load} has an input of {@code replaced}, and rows of that were deleted. The
+   * writer applies the whole rule; this catches an erasure since, which may have changed no part.
+   */
   private static void checkNoRevival(Commit.NewLoad load, LoadRecord replaced) {
-    if (!replaced.getOverwrites().deletedRowCounts().isEmpty()
+    if (replaced.hasDeletedRows()
         && (load.matchesDigest(replaced.digest())
             || !Collections.disjoint(
                 LoadedFiles.collectKeys(load.files()),
@@ -242,11 +245,24 @@ final class LoadEditor {
           tableName);
     }
     boolean supersedes = previous != null && editor.entry.hasRulesVersion(1);
-    loads =
-        loads.plus(load.loadId(), supersedes ? load.supersedeLoad(requireNonNull(previous)) : load);
+    loads = loads.plus(load.loadId(), supersedes ? supersedeLoad(load, requireNonNull(previous)) : load);
   }
 
-  private LoadRecord createRecord(Commit.NewLoad load, List<LoadRecord> replacedLoads) {
+  private LoadRecord supersedeLoad(LoadRecord load, LoadRecord previous) {
+    LoadRecord successor = load.supersedeLoad(previous);
+    boolean supersedesDeletedRows =
+        previous.supersedesDeletedRows()
+            || (previous.hasDeletedRows() && previous.loadNumber() != load.loadNumber());
+    return supersedesDeletedRows && editor.previous.featureLevel() >= LoadRecord.FEATURE_LEVEL
+        ? successor.withOverwrites(successor.getOverwrites().recordSupersededDeletion())
+        : successor;
+  }
+
+  private LoadRecord createRecord(Commit.NewLoad load, List<LoadRecord> removedLoads) {
+    List<LoadRecord> replacedLoads =
+        editor.previous.featureLevel() >= LoadRecord.FEATURE_LEVEL
+            ? OverwriteRules.addMissedOverwrites(editor.previous, commit.tableId(), removedLoads)
+            : removedLoads;
     List<Part> parts =
         commit.addedParts().stream()
             .filter(part -> part.loadNumbers().contains(commit.writeId()))

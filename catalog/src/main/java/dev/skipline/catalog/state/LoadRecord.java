@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  *     replacements; empty if it is an original. No two live loads of a table share a root.
  * @param expiredStrayDays by the ID of a retention's removal, an upper bound of the event days of
  *     the stray rows that it took from this load. Removals that no longer exist may have the ID 0.
- * @param files null if no input had a name, or if it was committed below {@link
- *     LoadedFiles#FEATURE_LEVEL}
+ *     So has an expired day to which a restore has returned only some of the load's rows.
+ * @param files null if none of its inputs has an entry, as below {@link LoadedFiles#FEATURE_LEVEL}
  * @param overwrites null if no range overwrite or DELETE concerns it
  */
 public record LoadRecord(
@@ -62,6 +62,12 @@ public record LoadRecord(
     Map<Long, Integer> expiredStrayDays,
     @Nullable LoadedFiles files,
     @Nullable OverwriteHistory overwrites) {
+  /**
+   * The feature level from which a record has its {@link LoadedFiles.Coverage}, and shows every
+   * erasure, overwrite and expiry that concerns its rows.
+   */
+  public static final int FEATURE_LEVEL = 6;
+
   public LoadRecord {
     rootNumbers = requireNonNullElse(rootNumbers, List.of());
     expiredStrayDays = requireNonNullElse(expiredStrayDays, Map.of());
@@ -92,12 +98,7 @@ public record LoadRecord(
                     && supersededDigests.contains(qualifyDigest(currentLastColumnId)))
             : supersededDigests.stream().anyMatch(matchesDigest);
     if (wasRemoved) {
-      // Success would acknowledge invisible rows, and loading again would undo the removal.
-      throw SqlException.of(
-          SqlState.UNIQUE_VIOLATION,
-          "load \"%s\" was removed or replaced after it had this content; to get the content back,"
-              + " restore its removal (see system.removals) or load it under another load ID (--load-id)",
-          loadId);
+      throw createRemovedContentError(loadId);
     }
     boolean replacesItself = replacedLoadIds.contains(loadId);
     if (!hasSameContent && !removed && !replacesItself) {
@@ -122,6 +123,15 @@ public record LoadRecord(
     return !incomplete;
   }
 
+  /** Success would acknowledge invisible rows, and loading again would undo the removal. */
+  public static SqlException createRemovedContentError(String loadId) {
+    return SqlException.of(
+        SqlState.UNIQUE_VIOLATION,
+        "load \"%s\" was removed or replaced after it had this content; to get the content back,"
+            + " restore its removal (see system.removals) or load it under another load ID (--load-id)",
+        loadId);
+  }
+
   /**
    * Returns the days of {@code table} that may hold its rows. Retention and restores move stray
    * rows from one stray day to another.
@@ -136,14 +146,16 @@ public record LoadRecord(
 
   /** Returns whether retention has taken some of its rows of {@code firstDay} or a later day. */
   public boolean lacksRows(Table table, long firstDay) {
-    PartSet base = table.getParts(Projection.BASE_ID);
     return expiredStrayDays.values().stream().anyMatch(day -> day >= firstDay)
-        || days.stream()
-            .filter(day -> day >= firstDay && !Part.isStrayDay(day))
-            .filter(day -> !getOverwrites().emptiedDays().contains(day))
-            .anyMatch(day ->
-                base.getDayParts(day).stream()
-                    .noneMatch(part -> part.loadNumbers().contains(loadNumber)));
+        || days.stream().anyMatch(day -> day >= firstDay && lacksDay(table, day));
+  }
+
+  /** Returns whether {@code day} has none of its rows, and no DELETE or overwrite took the last. */
+  boolean lacksDay(Table table, int day) {
+    return !Part.isStrayDay(day)
+        && !getOverwrites().emptiedDays().contains(day)
+        && table.getParts(Projection.BASE_ID).getDayParts(day).stream()
+            .noneMatch(part -> part.loadNumbers().contains(loadNumber));
   }
 
   /**
@@ -170,6 +182,44 @@ public record LoadRecord(
   /** Returns how many of its rows DELETE has removed and no restore has brought back. */
   public long countDeletedRows() {
     return getOverwrites().deletedRowCounts().values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns whether its content may have rows that a DELETE or an erasure has removed. */
+  public boolean hasDeletedRows() {
+    return !getOverwrites().deletedRowCounts().isEmpty();
+  }
+
+  /** Returns whether that may apply to the content of an earlier load with its ID. */
+  public boolean supersedesDeletedRows() {
+    return getOverwrites().supersedesDeletedRows() != null;
+  }
+
+  /** Returns which of its rows {@link #files} identifies. */
+  public LoadedFiles.Coverage getCoverage() {
+    if (files != null && files.coverage() != null) {
+      return files.coverage();
+    }
+    boolean hasAllEntries =
+        files != null && origin != null && files.countEntries() >= Math.max(1, origin.fileCount());
+    return hasAllEntries || (rowCount == 0 && !hasOverwrittenRows())
+        ? LoadedFiles.Coverage.ALL_ROWS
+        : LoadedFiles.Coverage.PARTIAL;
+  }
+
+  /**
+   * Returns this record after an erasure in {@code table}. Its condition sees only present rows, so
+   * any other row of this ID counts as deleted.
+   */
+  public LoadRecord recordErasure(Table table) {
+    OverwriteHistory history = getOverwrites();
+    if (!supersededDigests.isEmpty()) {
+      history = history.recordSupersededDeletion();
+    }
+    if (!history.deletedRowCounts().containsKey(0L)
+        && (removed || incomplete || hasOverwrittenRows() || lacksRows(table, Long.MIN_VALUE))) {
+      history = history.recordDeletion(0, 0, List.of(), history.deletedRowCounts().keySet());
+    }
+    return history.equals(getOverwrites()) ? this : withOverwrites(history);
   }
 
   LoadRecord withOverwrites(OverwriteHistory history) {

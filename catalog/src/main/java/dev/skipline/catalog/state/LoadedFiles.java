@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.codec.Tag;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -9,27 +10,42 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies the files of a load, so that another load of one of them is recognized. Each file has
+ * Identifies the inputs of a load, so that another load of one of them is recognized. Each file has
  * an <i>entry</i> of 32 hexadecimal digits: the first 24 of the digest of its decompressed bytes
  * and partition values, which are its <i>key</i>, and the first 8 of the digest that covers its
- * options too.
+ * options too. A COPY counts as a file, and so do all rows of the load's INSERT statements together.
  *
- * @param entries the concatenated entries of the load's files that have rows, and then one more for
- *     each in a partition directory, whose key covers the directories instead of the values
+ * @param entries the concatenated entries of the load's files that have rows, and then their
+ *     alternative entries, which survive a change of the columns or of a directory's spelling
  * @param supersededEntries those of the other loads that have had its ID
+ * @param coverage null below {@link LoadRecord#FEATURE_LEVEL}; see {@link LoadRecord#getCoverage}
  */
-public record LoadedFiles(String entries, String supersededEntries) {
+public record LoadedFiles(String entries, String supersededEntries, @Nullable Coverage coverage) {
+  /** Which rows of a load come from an input with an entry. */
+  public enum Coverage {
+    @Tag(1)
+    ALL_ROWS,
+    /** The others are the result of a large query, which never left the storage nodes. */
+    @Tag(2)
+    ALL_FILES,
+    @Tag(3)
+    PARTIAL
+  }
   /** The feature level from which commits may have this record. */
   public static final int FEATURE_LEVEL = 5;
 
   /** Keeps a commit within one log entry. */
-  private static final int MAX_FILE_COUNT = 100_000;
+  public static final int MAX_FILE_COUNT = 100_000;
 
   private static final int KEY_LENGTH = 24;
   private static final int ENTRY_LENGTH = 32;
 
-  public static LoadedFiles of(List<String> entries) {
-    return new LoadedFiles(String.join("", Iterables.limit(entries, MAX_FILE_COUNT)), "");
+  public static LoadedFiles of(List<String> entries, @Nullable Coverage coverage) {
+    return new LoadedFiles(String.join("", Iterables.limit(entries, MAX_FILE_COUNT)), "", coverage);
+  }
+
+  int countEntries() {
+    return entries.length() / ENTRY_LENGTH;
   }
 
   /** Returns the entry of a file from its digests without and with its options. */
@@ -70,6 +86,6 @@ public record LoadedFiles(String entries, String supersededEntries) {
     Set<String> superseded =
         new LinkedHashSet<>(splitEntries(previous.supersededEntries + previous.entries));
     splitEntries(entries).forEach(superseded::remove);
-    return new LoadedFiles(entries, String.join("", superseded));
+    return new LoadedFiles(entries, String.join("", superseded), files == null ? null : files.coverage);
   }
 }

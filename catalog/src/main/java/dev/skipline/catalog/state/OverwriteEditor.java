@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -74,7 +75,7 @@ final class OverwriteEditor {
           && Math.max(load.loadVersion(), load.restoreVersion()) > request.snapshotVersion()) {
         throw RangeOverwrite.createConflictError(load.loadId());
       }
-      if (mayLackRows(load, range)
+      if (OverwriteRules.mayLackRows(table, load, range)
           && (repetition == null || repetition.loadNumbers().contains(load.loadNumber()))) {
         daysByLoad.putIfAbsent(load.loadNumber(), Set.of());
       }
@@ -106,20 +107,6 @@ final class OverwriteEditor {
                   : history);
     }
     removals.addRemoval(Removal.Kind.OVERWRITE, table.schema(), List.of(), retained);
-  }
-
-  /** Returns whether a resend of {@code load} may add lost or expired rows to {@code range}. */
-  private boolean mayLackRows(LoadRecord load, TimeRange range) {
-    long unitMicros = LoadOrigin.getTimeUnitMicros(table.schema());
-    LoadOrigin origin = load.origin();
-    Long firstTime = origin == null ? null : origin.firstTime();
-    Long lastTime = origin == null ? null : origin.lastTime();
-    return !load.removed()
-        && (firstTime == null || firstTime / unitMicros < range.end())
-        && (lastTime == null || lastTime / unitMicros >= range.start())
-        && (load.incomplete()
-            || load.lacksRows(
-                table, Math.floorDiv(range.start() * unitMicros, Timestamps.MICROS_PER_DAY)));
   }
 
   /** Fails if a part with rows to overwrite was added after the commit's plan. */
@@ -207,6 +194,18 @@ final class OverwriteEditor {
       removals.addRemoval(Removal.Kind.DROP_LOAD, table.schema(), successors, successorParts);
     }
 
+    if (editor.previous.featureLevel() >= LoadRecord.FEATURE_LEVEL) {
+      Map<Long, Integer> expiredDays = OverwriteRules.findExpiredDays(editor.previous, restoration);
+      LoadEditor.updateLoads(
+          editor,
+          commit.tableId(),
+          expiredDays.keySet(),
+          load -> {
+            Map<Long, Integer> lastDays = new TreeMap<>(load.expiredStrayDays());
+            lastDays.merge(0L, requireNonNull(expiredDays.get(load.loadNumber())), Math::max);
+            return load.withExpiredStrayDays(lastDays);
+          });
+    }
     Map<Long, Set<Integer>> daysByLoad = groupDaysByLoad(restoration.listSources());
     LoadEditor.updateLoads(
         editor,

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collection;
@@ -21,16 +22,18 @@ import java.util.stream.Stream;
  *     the load may have returned
  * @param emptiedDays the days in which an overwrite or a DELETE left the load no row
  * @param deletedRowCounts the rows that DELETE has removed from the load, by the ID of their
- *     removal. Removals that no longer exist may have the ID 0.
+ *     removal. Removals that no longer exist may have the ID 0. So has an erasure whose
+ *     condition has not seen all rows of the load, with the count 0.
+ * @param supersedesDeletedRows true if that applied to an earlier load with the same ID; else null
  */
 public record OverwriteHistory(
     List<Overwrite> applied,
     List<Overwrite> removedBy,
     List<Long> reverted,
     List<Integer> emptiedDays,
-    Map<Long, Long> deletedRowCounts) {
+    Map<Long, Long> deletedRowCounts, @Nullable Boolean supersedesDeletedRows) {
   static final OverwriteHistory EMPTY =
-      new OverwriteHistory(List.of(), List.of(), List.of(), List.of(), Map.of());
+      new OverwriteHistory(List.of(), List.of(), List.of(), List.of(), Map.of(), null);
 
   /**
    * A committed overwrite.
@@ -53,9 +56,7 @@ public record OverwriteHistory(
     return new OverwriteHistory(
         collectOverwrites(loads, OverwriteHistory::applied),
         collectOverwrites(loads, OverwriteHistory::removedBy),
-        collectOverwrites(loads, OverwriteHistory::reverted),
-        List.of(),
-        Map.of());
+        collectOverwrites(loads, OverwriteHistory::reverted), List.of(), Map.of(), null);
   }
 
   static <T> List<T> collectOverwrites(
@@ -73,7 +74,7 @@ public record OverwriteHistory(
         removedBy,
         reverted,
         emptiedDays,
-        deletedRowCounts);
+        deletedRowCounts, supersedesDeletedRows);
   }
 
   OverwriteHistory removeReverted(long firstVersion) {
@@ -82,12 +83,12 @@ public record OverwriteHistory(
         removedBy,
         removeAll(reverted, List.of(firstVersion)),
         emptiedDays,
-        deletedRowCounts);
+        deletedRowCounts, supersedesDeletedRows);
   }
 
   OverwriteHistory addReverted(List<Long> firstVersions) {
     return new OverwriteHistory(
-        applied, removedBy, addAll(reverted, firstVersions), emptiedDays, deletedRowCounts);
+        applied, removedBy, addAll(reverted, firstVersions), emptiedDays, deletedRowCounts, supersedesDeletedRows);
   }
 
   OverwriteHistory recordRemoval(Overwrite overwrite, List<Integer> days) {
@@ -96,7 +97,11 @@ public record OverwriteHistory(
         addAll(removedBy, List.of(overwrite)),
         reverted,
         addAll(emptiedDays, days),
-        deletedRowCounts);
+        deletedRowCounts, supersedesDeletedRows);
+  }
+
+  OverwriteHistory recordSupersededDeletion() {
+    return new OverwriteHistory(applied, removedBy, reverted, emptiedDays, deletedRowCounts, true);
   }
 
   OverwriteHistory recordDeletion(
@@ -104,7 +109,7 @@ public record OverwriteHistory(
     Map<Long, Long> rowCounts = new TreeMap<>(Map.of(removalId, rowCount));
     deletedRowCounts.forEach(
         (id, count) -> rowCounts.merge(existingRemovalIds.contains(id) ? id : 0, count, Long::sum));
-    return new OverwriteHistory(applied, removedBy, reverted, addAll(emptiedDays, days), rowCounts);
+    return new OverwriteHistory(applied, removedBy, reverted, addAll(emptiedDays, days), rowCounts, supersedesDeletedRows);
   }
 
   /**
@@ -123,7 +128,7 @@ public record OverwriteHistory(
         removeAll(removedBy, restored),
         addAll(reverted, restored.stream().map(Overwrite::firstVersion).toList()),
         removeAll(emptiedDays, days),
-        rowCounts);
+        rowCounts, supersedesDeletedRows);
   }
 
   private static <T> List<T> addAll(List<T> list, List<T> added) {

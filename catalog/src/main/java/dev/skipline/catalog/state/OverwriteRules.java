@@ -1,5 +1,9 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.storage.part.Table;
+import java.util.TreeMap;
+import java.util.Map;
+import dev.skipline.core.type.Timestamps;
 import static dev.skipline.catalog.state.OverwriteHistory.collectOverwrites;
 
 import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
@@ -39,6 +43,74 @@ public final class OverwriteRules {
         }
       }
     }
+  }
+
+  /** Returns whether a resend of {@code load} may add lost or expired rows to {@code range}. */
+  static boolean mayLackRows(Table table, LoadRecord load, TimeRange range) {
+    long startMicros = range.start() * LoadOrigin.getTimeUnitMicros(table.schema());
+    return !load.removed()
+        && overlapsTimes(table.schema(), load, range)
+        && (load.incomplete()
+            || load.lacksRows(table, Math.floorDiv(startMicros, Timestamps.MICROS_PER_DAY)));
+  }
+
+  /** Returns whether the content of {@code load} may have rows in {@code range}. */
+  public static boolean overlapsTimes(TableSchema schema, LoadRecord load, TimeRange range) {
+    long unitMicros = LoadOrigin.getTimeUnitMicros(schema);
+    LoadOrigin origin = load.origin();
+    Long firstTime = origin == null ? null : origin.firstTime();
+    Long lastTime = origin == null ? null : origin.lastTime();
+    return (firstTime == null || firstTime / unitMicros < range.end())
+        && (lastTime == null || lastTime / unitMicros >= range.start());
+  }
+
+  /**
+   * Returns {@code loads} with the live overwrites that committed while they were removed, and
+   * whose range may have rows that they lack. An overwrite marks only the loads that are live.
+   */
+  public static List<LoadRecord> addMissedOverwrites(
+      CatalogState state, long tableId, List<LoadRecord> loads) {
+    if (loads.stream().allMatch(load -> load.restoreVersion() == 0)) {
+      return loads;
+    }
+    List<Overwrite> overwrites =
+        collectOverwrites(
+            state.getLoads(tableId).values().stream().filter(load -> !load.removed()).toList(),
+            OverwriteHistory::applied);
+    List<LoadRecord> results = new ArrayList<>();
+    for (LoadRecord load : loads) {
+      OverwriteHistory history = load.getOverwrites();
+      for (Overwrite overwrite : overwrites) {
+        if (load.loadVersion() < overwrite.firstVersion()
+            && overwrite.firstVersion() < load.restoreVersion()
+            && mayLackRows(state.getTable(tableId), load, overwrite.range())) {
+          history = history.recordRemoval(overwrite, List.of());
+        }
+      }
+      results.add(load.withOverwrites(history));
+    }
+    return results;
+  }
+
+  /**
+   * Returns, by load number, the last day to which {@code restoration} returns rows of a load whose
+   * other rows of that day have expired. The day's parts then no longer show that it lacks rows.
+   */
+  public static Map<Long, Integer> findExpiredDays(CatalogState state, Restoration restoration) {
+    if (!restoration.joinsLiveRows()) {
+      return Map.of();
+    }
+    Table table = state.getTable(restoration.removal().schema().id());
+    Map<Long, Set<Integer>> daysByLoad = OverwriteEditor.groupDaysByLoad(restoration.listSources());
+    Map<Long, Integer> lastDays = new TreeMap<>();
+    for (LoadRecord load : state.getLoads(table.schema().id()).values()) {
+      for (int day : daysByLoad.getOrDefault(load.loadNumber(), Set.of())) {
+        if (!load.removed() && load.lacksDay(table, day)) {
+          lastDays.merge(load.loadNumber(), day, Math::max);
+        }
+      }
+    }
+    return lastDays;
   }
 
   public static List<TimeRange> listOverwrittenRanges(List<LoadRecord> loads) {

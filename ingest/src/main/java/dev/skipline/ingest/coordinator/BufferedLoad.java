@@ -1,5 +1,8 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.LoadRecord;
+import com.google.common.collect.Lists;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
@@ -26,7 +29,9 @@ final class BufferedLoad implements TableLoad {
 
   private final DistributedLoad load;
   private final TableSchema schema;
-  private final RowEncoder encoder;
+  private final InsertedRows insertedRows = new InsertedRows();
+  private List<Column> encodedColumns;
+  private RowEncoder encoder;
 
   /** The rows that INSERT statements have reported, and that {@code load} has yet to report. */
   private long unsortedRowCount;
@@ -37,7 +42,18 @@ final class BufferedLoad implements TableLoad {
   BufferedLoad(DistributedLoad load, TableSchema schema) {
     this.load = load;
     this.schema = schema;
-    encoder = new RowEncoder(schema.columns());
+    LoadRecord original = load.findOriginal();
+    // The digest of an INSERT without an entry covers every column that the table had then.
+    encodedColumns =
+        original != null && original.getCoverage() == LoadedFiles.Coverage.PARTIAL 
+            ? schema.columns().stream()
+                .filter(column -> column.id() <= original.lastColumnId())
+                .toList()
+            : schema.columns();
+    if (encodedColumns.isEmpty()) {
+      encodedColumns = schema.columns();
+    }
+    encoder = new RowEncoder(encodedColumns);
   }
 
   @Override
@@ -46,8 +62,13 @@ final class BufferedLoad implements TableLoad {
     isUsable = false;
     load.prepareInput(Map.of(), context);
     List<Integer> columnIds = columns.stream().map(Column::id).toList();
+    if (!Lists.transform(encodedColumns, Column::id).containsAll(columnIds)) {
+      uploadRows(1, context);
+      encodedColumns = schema.columns();
+      encoder = new RowEncoder(encodedColumns);
+    }
     int[] indexes =
-        schema.columns().stream().mapToInt(column -> columnIds.indexOf(column.id())).toArray();
+        encodedColumns.stream().mapToInt(column -> columnIds.indexOf(column.id())).toArray();
     @Nullable Vector[] vectors = new Vector[indexes.length];
     long rowCount = rows instanceof HeldRows held ? appendHeldRows(held, columns, context) : 0;
     try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
@@ -55,8 +76,9 @@ final class BufferedLoad implements TableLoad {
         context.checkCancellation();
         for (int index = 0; index < indexes.length; index++) {
           vectors[index] = indexes[index] < 0 ? null : batch.getColumn(indexes[index]);
-          schema.checkNotNull(schema.columns().get(index), vectors[index], batch.rowCount());
+          schema.checkNotNull(encodedColumns.get(index), vectors[index], batch.rowCount());
         }
+        insertedRows.addBatch(batch, columns);
         for (int row = 0; row < batch.rowCount(); row++) {
           encoder.appendRow(vectors, row);
           unsortedRowCount++;
@@ -91,11 +113,7 @@ final class BufferedLoad implements TableLoad {
   private void uploadInput(InputStream input, QueryContext context) {
     hasInput = true;
     long sortedRowCount =
-        load.appendInput(
-            input,
-            encoder.listEncodedColumns(),
-            Map.of("format", "binary", "deferred", "true"),
-            context);
+        load.appendEncodedRows(input, encoder.listEncodedColumns(), context);
     unsortedRowCount -= Math.min(unsortedRowCount, sortedRowCount);
   }
 
@@ -128,6 +146,9 @@ final class BufferedLoad implements TableLoad {
     checkUsable();
     // A load needs an input, even if its statements have added no row.
     uploadRows(hasInput ? 1 : 0, context);
+    if (!insertedRows.isEmpty()) {
+      load.setInsertedRows(insertedRows);
+    }
     return load.commit(context);
   }
 

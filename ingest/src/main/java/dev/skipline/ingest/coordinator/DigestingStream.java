@@ -87,10 +87,7 @@ final class DigestingStream extends InputStream {
   }
 
   private String addInterpretation(String rawDigest) {
-    return addInterpretation(rawDigest, interpretation);
-  }
-
-  static String addInterpretation(String rawDigest, String interpretation) {
+    
     return hashStrings(List.of(rawDigest, interpretation));
   }
 

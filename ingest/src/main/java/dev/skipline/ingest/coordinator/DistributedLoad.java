@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.UpgradeRules;
+import dev.skipline.catalog.state.LoadedFiles.Coverage;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.state.Commit;
@@ -87,8 +89,12 @@ final class DistributedLoad implements CopyLoad {
   /** Whether the runs of a query, or of another transaction, have a row that is not blank. */
   private boolean hasReceivedContent;
 
-  /** Of the latest input. A command gives all its files of one format the same options. */
-  private @Nullable OptionVariants optionVariants;
+  /** Whether every node that has read rows of another transaction has counted the blank ones. */
+  private boolean membersCountBlankRows = true;
+
+  private boolean hasInsertedRows;
+  private boolean hasHeldRows;
+  private int lastListedColumnId;
 
   /** What is left for COMMIT after AWAIT_SHARDS. */
   private @Nullable CommitStep remainingStep;
@@ -151,12 +157,41 @@ final class DistributedLoad implements CopyLoad {
       List<Column> columns,
       Map<String, String> statementOptions,
       QueryContext context) {
+    columns.forEach(column -> lastListedColumnId = Math.max(lastListedColumnId, column.id()));
+    return appendInput(clientInput, columns, statementOptions, true, context);
+  }
+
+  /** Adds an input of a {@link RowEncoder}; otherwise like {@link #appendInput}. */
+  long appendEncodedRows(InputStream rows, List<Column> columns, QueryContext context) {
+    return appendInput(
+        rows, columns, Map.of("format", "binary", "deferred", "true"), false, context);
+  }
+
+  /** Identifies all inputs of {@link #appendEncodedRows}; call it once, before the commit. */
+  void setInsertedRows(InsertedRows rows) {
+    hasInsertedRows = true;
+    inputs.addInsertedRows(rows);
+  }
+
+  /** Returns the latest load with this one's ID, as of the cached state. */
+  @Nullable LoadRecord findOriginal() {
+    return requestedLoadId == null
+        ? null
+        : coordinator.catalog.getCachedState().getLoads(job.getSchema().id()).get(requestedLoadId);
+  }
+
+  private long appendInput(
+      InputStream clientInput,
+      List<Column> columns,
+      Map<String, String> statementOptions,
+      boolean isFile,
+      QueryContext context) {
     beginOperation();
     Map<String, String> options = new HashMap<>(statementOptions);
     if (InputOptions.removeBoolean(options, "await_shards")) {
       checkNoData(clientInput);
     } else {
-      uploadInput(clientInput, columns, options, context);
+      uploadInput(clientInput, columns, options, isFile, context);
     }
     long rowCount = Math.max(0, shuffle.getRowCount() - reportedRowCount);
     reportedRowCount += rowCount;
@@ -171,6 +206,7 @@ final class DistributedLoad implements CopyLoad {
     beginOperation();
     long rowCount = new HeldRowSorter(job, shuffle).sortRows(rows, columns, context);
     hasReceivedContent |= rowCount > 0;
+    hasHeldRows |= rowCount > 0;
     isUsable = true;
     return rowCount;
   }
@@ -190,6 +226,7 @@ final class DistributedLoad implements CopyLoad {
       InputStream clientInput,
       List<Column> columns,
       Map<String, String> options,
+      boolean isFile,
       QueryContext context) {
     job.checkWritable();
     setTopology(LoadTopology.removeOptions(options));
@@ -197,10 +234,7 @@ final class DistributedLoad implements CopyLoad {
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
     setDuplicatePolicy(DuplicatePolicy.removeOptions(options), isUnique);
     InputOptions inputOptions = InputOptions.parse(options);
-    int featureLevel = coordinator.catalog.getCachedState().featureLevel();
-    inputOptions.valueOptions().checkSupported(featureLevel);
-    boolean isRecorded =
-        options.containsKey("file_name") && featureLevel >= LoadedFiles.FEATURE_LEVEL;
+    inputOptions.valueOptions().checkSupported(getFeatureLevel());
     if (options.containsKey("file_name")) {
       fileNames.add(inputOptions.fileName());
     }
@@ -210,12 +244,7 @@ final class DistributedLoad implements CopyLoad {
         && fileNames.isEmpty()
         && topology.estimateStreamCount() == 1) {
       legacyClientZones =
-          ContentDigests.listLegacyClientZones(
-              coordinator
-                  .catalog
-                  .getCachedState()
-                  .getLoads(job.getSchema().id())
-                  .get(requestedLoadId),
+          ContentDigests.listLegacyClientZones(findOriginal(),
               job.getSchema().columns());
     }
     InputReport report = new InputReport(inputOptions.fileName());
@@ -227,7 +256,7 @@ final class DistributedLoad implements CopyLoad {
     }
     PermittedInput input = new PermittedInput(clientInput, coordinator.inputPermits, context);
     String columnIds = " " + columns.stream().map(Column::id).toList();
-    optionVariants = new OptionVariants(contentOptions, columnIds);
+    
     DigestingStream content =
         new DigestingStream(
             input,
@@ -257,7 +286,7 @@ final class DistributedLoad implements CopyLoad {
                       topology.sortsLocally() ? coordinator.address.host() : null,
                       report,
                       context));
-              inputs.addInput(content, inputOptions, report, isUnique, isRecorded);
+              inputs.addInput(content, inputOptions, report, isUnique, isFile);
             } catch (IOException failure) {
               throw SqlException.from(failure);
             }
@@ -398,7 +427,7 @@ final class DistributedLoad implements CopyLoad {
       LoadExchange exchange, boolean needsConfirmation, QueryContext context) {
     LoadTopology.Position stream = topology.stream();
     SortedInput input =
-        describeInput(stream, inputs.getDigests(), List.of(), inputs.getFiles(), false);
+        describeInput(stream, inputs.getDigests(), List.of(), inputs.getFiles(), !hasHeldRows, false);
     List<SortedInput> streams =
         stream.count() == 1
             ? List.of(input)
@@ -418,7 +447,7 @@ final class DistributedLoad implements CopyLoad {
     return gatherShards(
         exchange,
         describeInput(
-            topology.shard(), List.of(digest), inputDigests, listFiles(streams), needsConfirmation),
+            topology.shard(), List.of(digest), inputDigests, listFiles(streams), listsAllRows(streams), needsConfirmation),
         context);
   }
 
@@ -458,16 +487,17 @@ final class DistributedLoad implements CopyLoad {
     LoadInputs.checkDistinct(files);
     List<ContentDigest> shardDigests = ContentDigests.listDigests(shards);
     String digest = ContentDigests.formatLoadDigest(shardDigests);
+    LoadRecord original = findOriginal();
+    boolean hasAllFiles = listsAllRows(shards);
     List<String> contentDigests =
-        ContentDigests.listContentDigests(
-            shardDigests,
-            shards.stream().flatMap(shard -> shard.inputDigests().stream()).toList(),
-            coordinator
-                .catalog
-                .getCachedState()
-                .getLoads(job.getSchema().id())
-                .get(exchange.loadId()),
-            context::checkCancellation);
+        LoadContent.addEquivalentDigest(
+            ContentDigests.listContentDigests(
+                shardDigests,
+                shards.stream().flatMap(shard -> shard.inputDigests().stream()).toList(),
+                original,
+                context::checkCancellation),
+            hasAllFiles ? files : null,
+            original);
     Commit.NewLoad load =
         Commit.NewLoad.of(
             exchange.loadId(),
@@ -475,14 +505,19 @@ final class DistributedLoad implements CopyLoad {
             job.getSchema().lastColumnId(),
             contentDigests,
             listMemberWriteIds());
+    LoadContent content =
+        new LoadContent(
+            files,
+            hasAllFiles ? Coverage.ALL_ROWS : hasHeldRows ? Coverage.ALL_FILES : Coverage.PARTIAL,
+            // The legacy digests of equal files in two partitions are equal.
+            inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
+            hasInsertedRows,
+            lastListedColumnId);
     DuplicateCheck duplicates =
         new DuplicateCheck(
             duplicatePolicy,
             new LossRecovery(coordinator.catalog, coordinator.client, job.getSchema().id()),
-            files,
-            // The legacy digests of equal files in two partitions are equal.
-            inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
-            optionVariants,
+            content,
             replacedLoads.loadIds(),
             overwrite != null);
     if (duplicatePolicy.idPrefix() != null) {
@@ -497,6 +532,14 @@ final class DistributedLoad implements CopyLoad {
     if (parts.isEmpty() || isBlank()) {
       checkReplacesNoLoad();
     }
+    if (getFeatureLevel() < LoadedFiles.FEATURE_LEVEL) {
+      if (!replacedLoads.loadIds().isEmpty() && !countsBlankRows()) {
+        throw UpgradeRules.createReplacementError();
+      }
+      if (duplicatePolicy.idPrefix() != null) {
+        exchange.awaitEarlierWrites(brokersByWriteId.keySet(), context);
+      }
+    }
     new LoadIsolator(coordinator.catalog, coordinator.client, job)
         .isolateLoads(replacedLoads, context);
     return new LoadCommitter(coordinator.catalog, job, context)
@@ -505,7 +548,12 @@ final class DistributedLoad implements CopyLoad {
             parts,
             replacedLoads,
             duplicates,
+            new RevivalCheck(content),
             overwrite);
+  }
+
+  private boolean countsBlankRows() {
+    return inputs.countsBlankRows() && membersCountBlankRows;
   }
 
   private boolean isBlank() {
@@ -547,8 +595,14 @@ final class DistributedLoad implements CopyLoad {
       List<ContentDigest> digests,
       List<ContentDigest> inputDigests,
       List<FileDigest> files,
+      boolean hasAllFiles,
       boolean needsConfirmation) {
     TableSchema schema = job.getSchema();
+    // A node of protocol version 4 refuses a file that is not unique.
+    List<FileDigest> sentFiles =
+        position.count() > 1 && getFeatureLevel() < LoadedFiles.FEATURE_LEVEL
+            ? files.stream().filter(file -> !file.isRepeatable()).toList()
+            : files;
     return new SortedInput(
         job.getWriteId(),
         List.of(
@@ -560,14 +614,24 @@ final class DistributedLoad implements CopyLoad {
             schema.projections().stream().map(Projection::id).toList()),
         digests,
         inputDigests,
-        files,
+        sentFiles,
         position.index() == 0 ? List.of() : shuffle.listRuns(),
         Map.copyOf(brokersByWriteId),
         position.index() == 0 ? List.of() : List.copyOf(fileNames),
         List.copyOf(authorizations),
         needsConfirmation,
         overwrite,
-        isBlank());
+        isBlank(),
+        hasAllFiles && sentFiles.size() == files.size(),
+        countsBlankRows());
+  }
+
+  private int getFeatureLevel() {
+    return coordinator.catalog.getCachedState().featureLevel();
+  }
+
+  private static boolean listsAllRows(List<SortedInput> members) {
+    return members.stream().allMatch(SortedInput::listsAllRows);
   }
 
   private void mergeOverwrites(List<SortedInput> members) {
@@ -578,6 +642,7 @@ final class DistributedLoad implements CopyLoad {
   private void addRuns(SortedInput input) {
     shuffle.addRuns(input.runs());
     hasReceivedContent |= !input.isBlank();
+    membersCountBlankRows &= input.countsBlankRows();
     brokersByWriteId.putAll(input.brokersByWriteId());
     fileNames.addAll(input.fileNames());
     authorizations.addAll(input.authorizations());

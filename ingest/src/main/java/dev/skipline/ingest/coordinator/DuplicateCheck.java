@@ -35,6 +35,7 @@ final class DuplicateCheck {
     /** The new load replaces them. */
     REPLACING,
     PRESENT,
+    DELETED,
     LOST,
     OVERWRITTEN,
     EXPIRED,
@@ -47,30 +48,22 @@ final class DuplicateCheck {
 
   private final DuplicatePolicy policy;
   private final LossRecovery recovery;
+  private final LoadContent content;
   private final List<FileDigest> files;
-  private final List<String> contentDigests;
-  private final @Nullable OptionVariants optionVariants;
   private final List<String> replacedLoadIds;
   private final boolean isOverwrite;
 
-  /**
-   * @param files the named inputs that have rows
-   * @param contentDigests the digests that a load of the same rows may have
-   */
   DuplicateCheck(
       DuplicatePolicy policy,
       LossRecovery recovery,
-      List<FileDigest> files,
-      List<String> contentDigests,
-      @Nullable OptionVariants optionVariants,
+      LoadContent content,
       List<String> replacedLoadIds,
       boolean isOverwrite) {
     this.isOverwrite = isOverwrite;
     this.policy = policy;
     this.recovery = recovery;
-    this.files = files;
-    this.contentDigests = contentDigests;
-    this.optionVariants = optionVariants;
+    this.content = content;
+    files = content.files();
     this.replacedLoadIds = replacedLoadIds;
   }
 
@@ -79,10 +72,12 @@ final class DuplicateCheck {
     if (!policy.reportsRepetition()) {
       return;
     }
-    if (policy.isPerFile() && original.lacksRows(table, Long.MIN_VALUE)) {
+    boolean hasDeletedRows = original.countDeletedRows() > 0;
+    if (policy.isPerFile() && (hasDeletedRows || original.lacksRows(table, Long.MIN_VALUE))) {
       throw SqlException.of(
           SqlState.UNIQUE_VIOLATION,
-          "retention removed rows from load \"%s\"; to add all of its rows again, use a new --load-id",
+          "%s removed rows from load \"%s\"; to add all of its rows again, use a new --load-id",
+          hasDeletedRows ? "DELETE" : "retention",
           original.loadId());
     }
     throw new SqlException(
@@ -90,7 +85,8 @@ final class DuplicateCheck {
         "the content is already loaded under the same load ID"
             + (original.hasOverwrittenRows()
                 ? ", and a range with its rows was overwritten later"
-                : ""));
+                : "")
+            + (hasDeletedRows ? ", and DELETE has removed rows of it" : ""));
   }
 
   /** Checks {@code load} in {@code state}, and returns it with the precondition for its commit. */
@@ -110,15 +106,9 @@ final class DuplicateCheck {
     if (state.featureLevel() < LoadedFiles.FEATURE_LEVEL) {
       return load.withDuplicateCheck(createUniqueFile(load), null, null);
     }
-    List<String> entries =
-        Stream.concat(
-                files.stream().map(FileDigest::entry), files.stream().map(FileDigest::pathEntry))
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
     return load.withDuplicateCheck(
         null,
-        entries.isEmpty() ? null : LoadedFiles.of(entries),
+        content.createLoadedFiles(state.featureLevel()),
         policy.equals(DuplicatePolicy.NONE) ? null : state.loadVersion());
   }
 
@@ -132,7 +122,7 @@ final class DuplicateCheck {
         policy.isPerFile()
             ? files.getFirst().digest()
             : LoadDigests.computeContentDigest(load.digest());
-    return new UniqueFile(idPrefix, digest, contentDigests);
+    return new UniqueFile(idPrefix, digest, content.digests());
   }
 
   /** Returns a finding for each file that the table has or had, except those that are replaced. */
@@ -142,9 +132,9 @@ final class DuplicateCheck {
       return List.of();
     }
     Table table = state.getTable(recovery.tableId());
-    FileMatcher matcher = new FileMatcher(files, contentDigests, optionVariants);
+    FileMatcher matcher = content.createMatcher();
     Map<FileDigest, Finding> findings = new HashMap<>();
-    for (LoadRecord load : state.getLoads(recovery.tableId()).values()) {
+    for (LoadRecord load : listLoads(state)) {
       List<FileMatcher.Match> matches =
           load.loadId().startsWith(idPrefix) ? matcher.findMatches(load) : List.of();
       if (isOverwrite && !hasOrHadContent(load)) {
@@ -168,10 +158,17 @@ final class DuplicateCheck {
         .toList();
   }
 
+  private List<LoadRecord> listLoads(CatalogState state) {
+    return RevivalCheck.addErasures(
+        state,
+        state.getTable(recovery.tableId()),
+        List.copyOf(state.getLoads(recovery.tableId()).values()));
+  }
+
   private boolean hasOrHadContent(LoadRecord load) {
     return Stream.concat(Stream.of(load.digest()), load.supersededDigests().stream())
         .map(LoadDigests::computeContentDigest)
-        .anyMatch(contentDigests::contains);
+        .anyMatch(content.digests()::contains);
   }
 
   /** Returns null if the match does not keep the file from being loaded. */
@@ -181,16 +178,19 @@ final class DuplicateCheck {
     boolean hasSameRows =
         match.hasSameOptions()
             || (policy.isPerFile()
-                && !match.lacksPartitionColumn()
+                && !match.dependsOnColumns()
                 && !load.loadId().equals(loadId));
     if (match.isSuperseded() || load.removed()) {
-      return hasSameRows ? Status.REMOVED : null;
+      return hasSameRows || match.mayHaveDeletedRows() ? Status.REMOVED : null;
     }
     if (replacedLoadIds.contains(load.loadId())) {
       return Status.REPLACING;
     }
     if (!hasSameRows) {
-      return match.lacksPartitionColumn() ? Status.NEW_PARTITION_COLUMN : Status.OTHER_OPTIONS;
+      return match.dependsOnColumns() ? Status.NEW_PARTITION_COLUMN : Status.OTHER_OPTIONS;
+    }
+    if (load.countDeletedRows() > 0) {
+      return Status.DELETED;
     }
     if (load.hasOverwrittenRows()) {
       return Status.OVERWRITTEN;
@@ -258,7 +258,7 @@ final class DuplicateCheck {
       return;
     }
     TableSchema schema = state.getTable(recovery.tableId()).schema();
-    for (LoadRecord load : state.getLoads(recovery.tableId()).values()) {
+    for (LoadRecord load : listLoads(state)) {
       if (load.loadId().startsWith(idPrefix) && !replacedLoadIds.contains(load.loadId())) {
         PossibleDuplicates.checkFiles(files, policy.isPerFile(), load, schema);
       }
@@ -267,6 +267,9 @@ final class DuplicateCheck {
 
   private static String describeProblem(Finding finding, String loadId) {
     return switch (finding.status) {
+      case DELETED ->
+          "from which DELETE removed rows; omit the file, or use a new --load-id or"
+              + " --allow-identical-files to add all of its rows again";
       case LOST -> "which has lost rows; send all of its files with its ID as --load-id";
       case OVERWRITTEN ->
           "from which a range overwrite removed rows; restore its removal (see system.removals), or use --replace-range"

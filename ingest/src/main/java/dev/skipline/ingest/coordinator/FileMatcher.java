@@ -24,29 +24,31 @@ final class FileMatcher {
   /** The sums of all subsets of up to this many files are compared with stored digests. */
   private static final int MAX_SUBSET_SEARCH_FILE_COUNT = 12;
 
-  /** Bounds the digests that one check computes under other options. */
-  private static final int MAX_VARIANT_DIGEST_COUNT = 50_000;
-
   /**
    * Says that {@code load} was read from {@code file}.
    *
    * @param isSuperseded whether that was an earlier load with the ID of {@code load}
-   * @param lacksPartitionColumn whether the path of {@code file} may fill other columns than it did
-   *     for {@code load}
+   * @param dependsOnColumns whether the path of {@code file}, or its inserted values, may fill other
+   *     columns than they did for {@code load}
    */
   record Match(
       FileDigest file,
       LoadRecord load,
       boolean hasSameOptions,
       boolean isSuperseded,
-      boolean lacksPartitionColumn) {
+      boolean dependsOnColumns) {
     Match(FileDigest file, LoadRecord load, boolean hasSameOptions, boolean isSuperseded) {
       this(file, load, hasSameOptions, isSuperseded, false);
+    }
+
+    /** Returns whether a DELETE or an erasure may have covered rows of the file. */
+    boolean mayHaveDeletedRows() {
+      return isSuperseded ? load.supersedesDeletedRows() : load.hasDeletedRows();
     }
   }
 
   private final List<FileDigest> files;
-  private final Map<String, FileDigest> filesByKey = new HashMap<>();
+  private final Multimap<String, FileDigest> filesByKey = ArrayListMultimap.create();
   private final Multimap<String, FileDigest> filesByEarlierKey = ArrayListMultimap.create();
 
   private final Multimap<String, FileDigest> filesByPathKey = ArrayListMultimap.create();
@@ -58,19 +60,16 @@ final class FileMatcher {
   /** By its content digest, the files that a load with the same options would have had. */
   private final Map<String, List<FileDigest>> filesByLoadDigest = new HashMap<>();
 
-  /** As {@link #filesByLoadDigest}, for a load with other options. */
-  private final Supplier<Map<String, List<FileDigest>>> filesByVariantDigest;
+  
 
   /**
    * @param files the distinct files that have rows
    * @param contentDigests the digests that a load of all inputs may have
-   * @param variants null if the options of the files are unknown
    */
   FileMatcher(
-      List<FileDigest> files, List<String> contentDigests, @Nullable OptionVariants variants) {
+      List<FileDigest> files, List<String> contentDigests) {
     this.files = files;
-    filesByVariantDigest =
-        Suppliers.memoize(() -> variants == null ? Map.of() : computeVariantDigests(variants));
+    
     for (FileDigest file : files) {
       file.listKeys().forEach(key -> filesByKey.put(key, file));
       file.columnIdsByEarlierKey().keySet().forEach(key -> filesByEarlierKey.put(key, file));
@@ -102,33 +101,13 @@ final class FileMatcher {
       addEntryMatches(matches, load, loadedFiles.listSupersededEntries(), true);
     }
     String fileDigest = load.fileDigest();
-    FileDigest file = fileDigest == null ? null : filesByKey.get(LoadedFiles.getKey(fileDigest));
-    if (file != null) {
-      matches.add(new Match(file, load, false, false));
+    if (fileDigest != null) {
+      filesByKey
+          .get(LoadedFiles.getKey(fileDigest))
+          .forEach(file -> matches.add(new Match(file, load, false, false)));
     }
     findFilesByName(load).forEach(named -> matches.add(new Match(named, load, true, false)));
-    if (lacksEntries(load) && !load.removed()) {
-      filesByVariantDigest
-          .get()
-          .getOrDefault(LoadDigests.computeContentDigest(load.digest()), List.of())
-          .forEach(sameBytes -> matches.add(new Match(sameBytes, load, false, false)));
-    }
     return matches;
-  }
-
-  /** Returns the digests of a load of all files, and of each alone, under {@code variants}. */
-  private Map<String, List<FileDigest>> computeVariantDigests(OptionVariants variants) {
-    Map<String, List<FileDigest>> filesByDigest = new HashMap<>();
-    int variantCount = Math.ceilDiv(MAX_VARIANT_DIGEST_COUNT, files.size());
-    for (String interpretation : Iterables.limit(variants.listInterpretations(), variantCount)) {
-      List<String> digests = new ArrayList<>();
-      for (FileDigest file : files) {
-        digests.add(DigestingStream.addInterpretation(file.digest(), interpretation));
-        filesByDigest.put(digests.getLast(), List.of(file));
-      }
-      filesByDigest.put(LoadDigests.sumDigests(digests), files);
-    }
-    return filesByDigest;
   }
 
   private void addDigestMatches(
@@ -142,9 +121,8 @@ final class FileMatcher {
       List<Match> matches, LoadRecord load, List<String> entries, boolean isSuperseded) {
     for (String entry : entries) {
       String key = LoadedFiles.getKey(entry);
-      FileDigest file = filesByKey.get(key);
-      if (file != null) {
-        matches.add(new Match(file, load, entry.equals(file.entry()), isSuperseded));
+      for (FileDigest file : filesByKey.get(key)) {
+        matches.add(new Match(file, load, file.hasEntry(entry), isSuperseded));
       }
       // If the columns are unchanged, the file has a closer match too.
       filesByPathKey
@@ -182,7 +160,7 @@ final class FileMatcher {
         : List.of();
   }
 
-  static boolean lacksEntries(LoadRecord load) {
+  private static boolean lacksEntries(LoadRecord load) {
     LoadedFiles loadedFiles = load.files();
     return loadedFiles == null || loadedFiles.entries().isEmpty();
   }

@@ -64,11 +64,15 @@ final class LoadCommitter {
       List<Part> loadParts,
       RemovalTargets replacedLoads,
       DuplicateCheck duplicates,
+      RevivalCheck revivals,
       @Nullable RangeOverwrite overwrite) {
     try {
-      return commitWithRetries(state ->
-          prepareLoad(
-              state, duplicates.checkLoad(state, load), loadParts, replacedLoads, overwrite));
+      return commitWithRetries(state -> {
+        Commit commit =
+            prepareLoad(state, duplicates.checkLoad(state, load), loadParts, replacedLoads, overwrite);
+        revivals.checkCommit(state, commit);
+        return commit;
+      });
     } catch (SqlException failure) {
       boolean isRefusal =
           failure.getState() == SqlState.UNIQUE_VIOLATION
@@ -118,11 +122,12 @@ final class LoadCommitter {
               load.lastColumnId(),
               replacedLoads.loadIds(),
               state.getLoads(job.getSchema().id()));
-      OverwriteRules.checkReload(state, original);
+      List<LoadRecord> reloaded = addMissedOverwrites(state, List.of(original));
+      OverwriteRules.checkReload(state, reloaded.getFirst());
       return prepareRemoval(
               state,
               List.of(load.loadId()),
-              excludeOverwrittenRows(state, List.of(original), parts),
+              excludeOverwrittenRows(state, reloaded, parts),
               false)
           .withLoad(load);
     }
@@ -130,10 +135,31 @@ final class LoadCommitter {
     List<Part> outsideParts =
         excludeOverwrittenRows(
             state,
-            RemovalTargets.resolveIds(state, job.getSchema().id(), removedIds).loads(),
+            addMissedOverwrites(
+                state, RemovalTargets.resolveIds(state, job.getSchema().id(), removedIds).loads()),
             parts);
     boolean hasAllRows = PartSets.countBaseRows(outsideParts) == PartSets.countBaseRows(parts);
     return prepareRemoval(state, removedIds, hasAllRows ? outsideParts : parts).withLoad(load);
+  }
+
+  /** Throws if the catalog would have to record such an overwrite, and cannot yet. */
+  private List<LoadRecord> addMissedOverwrites(CatalogState state, List<LoadRecord> loads) {
+    List<LoadRecord> completed =
+        OverwriteRules.addMissedOverwrites(state, job.getSchema().id(), loads);
+    if (!completed.equals(loads)) {
+      checkUpgraded(state, "replacing a load that lacks rows of a range that was overwritten");
+    }
+    return completed;
+  }
+
+  private static void checkUpgraded(CatalogState state, String operation) {
+    if (state.featureLevel() < LoadRecord.FEATURE_LEVEL) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s needs `skipline admin finalize-upgrade` to protocol version %d",
+          operation,
+          LoadRecord.FEATURE_LEVEL);
+    }
   }
 
   private List<Part> excludeOverwrittenRows(
@@ -166,6 +192,9 @@ final class LoadCommitter {
     commitWithRetries(state -> {
       Restoration restoration = Restoration.of(state, removalId);
       OverwriteRules.checkRestoration(state, restoration);
+      if (!OverwriteRules.findExpiredDays(state, restoration).isEmpty()) {
+        checkUpgraded(state, "restoring some rows of a day that retention has removed");
+      }
       if (!successors.loads().isEmpty()
           || OverwriteRules.findRepetition(state, restoration.removal()) != null) {
         new LossRecovery(catalog, job.getClient(), successors.tableId())

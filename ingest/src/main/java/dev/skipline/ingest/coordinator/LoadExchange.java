@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.Collections;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCommand;
@@ -66,6 +67,8 @@ record LoadExchange(
    * The time in which all shards must repeat a committed load whose files they divide differently.
    */
   private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration EARLIER_WRITE_TIMEOUT = Duration.ofSeconds(60);
 
   private List<String> createKey(String group) {
     return List.of(Long.toString(schema.id()), loadId, group);
@@ -190,6 +193,25 @@ record LoadExchange(
     }
   }
 
+  /**
+   * Waits until the table has no open write that began before all of {@code writeIds}. Of two loads
+   * that do so, the later one sees the other's commit, which a catalog below feature level 5 has no
+   * precondition for.
+   */
+  void awaitEarlierWrites(Set<Long> writeIds, QueryContext context) {
+    long deadlineNanos = System.nanoTime() + EARLIER_WRITE_TIMEOUT.toNanos();
+    while (readState().openWrites().headMap(Collections.min(writeIds)).containsValue(schema.id())) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw SqlException.of(
+            SqlState.SERIALIZATION_FAILURE,
+            "until finalize-upgrade, a load without an ID waits for the earlier writes of table \"%s\", and one has not ended within %d s; repeat the load, or pass --load-id",
+            schema.name(),
+            EARLIER_WRITE_TIMEOUT.toSeconds());
+      }
+      awaitCompletion(new CompletableFuture<>(), context);
+    }
+  }
+
   /** Tells {@code memberWriteIds} that they repeat the load of {@code loadVersion}. */
   void reportRepetition(List<Long> memberWriteIds, long loadVersion) {
     if (!memberWriteIds.isEmpty()) {
@@ -261,7 +283,10 @@ record LoadExchange(
     }
     List<String> digests =
         shard.count() == 1
-            ? ContentDigests.sumShards(input.digests())
+            ? LoadContent.addEquivalentDigest(
+                ContentDigests.sumShards(input.digests()),
+                input.listsAllRows() ? input.files() : null,
+                load)
             : compareShards(load, input.withoutRuns(), context);
     return load.isRepeatedBy(
             digest -> digests.contains(LoadDigests.computeContentDigest(digest)),

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The identities and reports of the inputs of one transaction. */
 final class LoadInputs {
   /**
-   * @param file null if the input is not compared with others
+   * @param file null if the input has encoded rows of INSERT statements
    */
   private record PendingInput(InputReport report, @Nullable FileDigest file) {}
 
@@ -29,19 +29,20 @@ final class LoadInputs {
 
   private boolean hasPartitionValues;
   private boolean hasContent;
+  private boolean countsBlankRows = true;
 
   /**
    * Reads the rest of {@code content}, whose splits may still be decoding.
    *
    * @param isUnique whether no other input may equal it
-   * @param isRecorded whether later loads can recognize it even if it is not unique
+   * @param isFile false for encoded rows, which {@link InsertedRows} identifies
    */
   void addInput(
       DigestingStream content,
       InputOptions options,
       InputReport report,
       boolean isUnique,
-      boolean isRecorded)
+      boolean isFile)
       throws IOException {
     // Equal files in two partitions hold different rows.
     List<PartitionValue> values = report.getPartitionValues();
@@ -55,6 +56,12 @@ final class LoadInputs {
       columnIdsByEarlierKey.put(
           LoadedFiles.getKey(content.computeEntry(formatPartition(values, columnId))), columnId);
     }
+    List<String> normalizedPartition =
+        formatPartition(
+            values.stream()
+                .map(value -> value.normalizeText(options.fileName(), options.valueOptions()))
+                .toList(),
+            Integer.MAX_VALUE);
     List<String> directories = PartitionValue.listDirectories(options.partitionPath());
     FileDigest file =
         new FileDigest(
@@ -67,8 +74,9 @@ final class LoadInputs {
             null,
             directories.isEmpty()
                 ? null
-                : content.computeEntry(List.of("/" + String.join("/", directories))));
-    pendingInputs.add(new PendingInput(report, isUnique || isRecorded ? file : null));
+                : content.computeEntry(List.of("/" + String.join("/", directories))),
+            normalizedPartition.equals(partition) ? null : content.computeEntry(normalizedPartition));
+    pendingInputs.add(new PendingInput(report, isFile ? file : null));
   }
 
   /** Formats the {@code values} of the columns whose IDs are below {@code endColumnId}. */
@@ -84,6 +92,7 @@ final class LoadInputs {
     for (PendingInput input : pendingInputs) {
       input.report.finishReport().forEach(context::addNotice);
       hasContent |= input.report.hasContent();
+      countsBlankRows &= input.report.countsBlankRows();
       if (input.file != null && input.report.hasRows()) {
         files.add(input.file.withExtent(input.report.getExtent()));
       }
@@ -100,11 +109,20 @@ final class LoadInputs {
     return hasContent;
   }
 
+  /** Returns whether {@link #hasContent} is exact, rather than true for uncounted blank rows. */
+  boolean countsBlankRows() {
+    return countsBlankRows;
+  }
+
+  void addInsertedRows(InsertedRows rows) {
+    files.add(rows.computeDigest());
+  }
+
   List<ContentDigest> getDigests() {
     return digests;
   }
 
-  /** Returns the finished inputs that have rows and are unique or recorded. */
+  /** Returns the finished inputs that have rows. */
   List<FileDigest> getFiles() {
     return files;
   }

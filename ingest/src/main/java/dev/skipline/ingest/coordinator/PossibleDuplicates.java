@@ -1,117 +1,96 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.Timestamps;
 import dev.skipline.formats.RowExtent;
 import dev.skipline.ingest.worker.StrayDays;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.storage.part.Part;
+import java.time.LocalDate;
 import java.util.List;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Compares files with a load from below {@link LoadedFiles#FEATURE_LEVEL}, after its digest has
- * matched none of them. That digest is a sum, which shows neither that a file is one of its terms
- * nor that it is not. The load's row count, days and time range can only rule a file out.
+ * Compares files with a load that lacks an entry for some of its files, after nothing has matched
+ * them. Its digest shows neither that it has a file nor that it does not, and other options change
+ * a file's row count and times. Only a distance between their days rules a file out.
  */
 final class PossibleDuplicates {
-  private static final Pattern COMPRESSION_SUFFIX = Pattern.compile("(?i)\\.(gz|zstd?|xz|bz2)$");
+  /** The offsets of two time zones differ by up to 26 hours. */
+  private static final int MAX_DAY_SHIFT = 2;
 
   private PossibleDuplicates() {}
 
-  /** Throws UNIQUE_VIOLATION if {@code load} has no entries and may hold one of {@code files}. */
+  /** Throws UNIQUE_VIOLATION if {@code load} may hold one of {@code files} without an entry. */
   static void checkFiles(
       List<FileDigest> files, boolean isPerFile, LoadRecord load, TableSchema schema) {
-    LoadOrigin origin = load.origin();
-    if ((origin != null && origin.fileCount() == 0) || !FileMatcher.lacksEntries(load)) {
+    if (load.getCoverage() != LoadedFiles.Coverage.PARTIAL) {
       return;
     }
+    List<String> names = isPerFile ? FileMatcher.listSummedFileNames(load) : List.of();
     for (FileDigest file : files) {
-      if (isPerFile && FileMatcher.listSummedFileNames(load).contains(file.name())) {
+      if (names.contains(file.name())) {
         throw createRefusal(file, "has the name of a file of", load);
       }
-      if (!load.removed() && mayHoldFile(load, origin, file, schema)) {
-        throw createRefusal(file, "has a row count and event times that fit a file of", load);
+      if ((!load.removed() || load.hasDeletedRows()) && isNearDays(file, load, schema)) {
+        throw createRefusal(file, "may be a file of", load);
       }
     }
   }
 
-  private static boolean mayHoldFile(
-      LoadRecord load, @Nullable LoadOrigin origin, FileDigest file, TableSchema schema) {
+  private static boolean isNearDays(FileDigest file, LoadRecord load, TableSchema schema) {
     RowExtent extent = file.extent();
-    if (extent == null) {
+    if (schema.timeColumnId() == null || extent == null || !extent.hasTimes()) {
       return true;
     }
-    if (extent.rowCount() > load.rowCount() || !mayHoldMainDay(load, extent)) {
+    int day = extent.mainDay();
+    if (day == Part.NO_DAY) {
+      return load.days().contains(day);
+    }
+    return load.days().stream()
+            .filter(loadDay -> loadDay != Part.NO_DAY && !Part.isStrayDay(loadDay))
+            .anyMatch(loadDay -> isNearDay(day, loadDay))
+        || mayBeStray(extent, load);
+  }
+
+  /** Another date order exchanges the day and the month. */
+  private static boolean isNearDay(long day, long otherDay) {
+    LocalDate date = LocalDate.ofEpochDay(day);
+    LocalDate exchanged =
+        date.getDayOfMonth() <= 12
+            ? LocalDate.of(date.getYear(), date.getDayOfMonth(), date.getMonthValue())
+            : date;
+    return Math.min(Math.abs(day - otherDay), Math.abs(exchanged.toEpochDay() - otherDay))
+        <= MAX_DAY_SHIFT;
+  }
+
+  /** A load lists no day of its stray rows, which cannot include a day with many rows. */
+  private static boolean mayBeStray(RowExtent extent, LoadRecord load) {
+    if (load.days().stream().noneMatch(Part::isStrayDay)
+        || StrayDays.isUsualDay(extent.mainDayRowCount(), load.rowCount())) {
       return false;
     }
-    // Version 0.1.0 recorded neither names nor times.
-    if (origin == null) {
-      return true;
-    }
-    return coversTimes(origin, extent, schema)
-        && (origin.fileCount() > 1
-            || (extent.rowCount() == load.rowCount()
-                && (mayBeSameFile(file.name(), origin.listFileNames().getFirst())
-                    || decompressesToLoad(file, load))));
-  }
-
-  /**
-   * Whether {@code file}, under any name, is a compressed copy of the only file of {@code load}.
-   */
-  private static boolean decompressesToLoad(FileDigest file, LoadRecord load) {
-    String entry = file.entry();
-    return entry != null
-        && entry.equals(
-            LoadedFiles.formatEntry(entry, LoadDigests.computeContentDigest(load.digest())));
-  }
-
-  /** The digest of a single file has ruled out equal bytes, but not another compression. */
-  private static boolean mayBeSameFile(String name, String loadedName) {
-    return removeCompressionSuffix(name).equals(removeCompressionSuffix(loadedName))
-        || !getCompressionSuffix(name).equals(getCompressionSuffix(loadedName));
-  }
-
-  private static String getCompressionSuffix(String name) {
-    return name.substring(removeCompressionSuffix(name).length());
-  }
-
-  private static boolean coversTimes(LoadOrigin origin, RowExtent extent, TableSchema schema) {
-    if (!extent.hasTimes()) {
-      return true;
-    }
-    long unitMicros = LoadOrigin.getTimeUnitMicros(schema);
-    Long firstTime = origin.firstTime();
-    Long lastTime = origin.lastTime();
-    return firstTime != null
-        && lastTime != null
-        && firstTime <= extent.minTime() * unitMicros
-        && extent.maxTime() * unitMicros <= lastTime;
-  }
-
-  /** Stray rows widen a load's time range, but cannot include a day with many rows. */
-  private static boolean mayHoldMainDay(LoadRecord load, RowExtent extent) {
-    return load.days().contains(extent.mainDay())
-        || (load.days().stream().anyMatch(Part::isStrayDay)
-            && !StrayDays.isUsualDay(extent.mainDayRowCount(), load.rowCount()));
-  }
-
-  private static String removeCompressionSuffix(String name) {
-    return COMPRESSION_SUFFIX.matcher(name).replaceFirst("");
+    LoadOrigin origin = load.origin();
+    Long firstTime = origin == null ? null : origin.firstTime();
+    Long lastTime = origin == null ? null : origin.lastTime();
+    return firstTime == null
+        || lastTime == null
+        || (Math.floorDiv(firstTime, Timestamps.MICROS_PER_DAY) - MAX_DAY_SHIFT <= extent.mainDay()
+            && extent.mainDay()
+                <= Math.floorDiv(lastTime, Timestamps.MICROS_PER_DAY) + MAX_DAY_SHIFT);
   }
 
   private static SqlException createRefusal(FileDigest file, String evidence, LoadRecord load) {
     return SqlException.of(
         SqlState.UNIQUE_VIOLATION,
-        "%s %s load \"%s\", which was committed before finalize-upgrade and has no digest per file to compare; omit the file, or use --allow-identical-files if its rows are new",
+        "%s %s load \"%s\", which lacks a digest of each file to compare, since it began before finalize-upgrade or has over %d files; omit the file, or use a new --load-id or --allow-identical-files if its rows are new",
         file.name(),
         evidence,
-        load.loadId());
+        load.loadId(),
+        LoadedFiles.MAX_FILE_COUNT);
   }
 }

@@ -140,7 +140,7 @@ final class SplitSorter {
         }
       }
     }
-    return new SortResult(rowCount, runs, findings);
+    return new SortResult(rowCount, runs, findings, true);
   }
 
   /** Returns the key of the only target, if that omits the base rows in which it is NULL. */

@@ -153,6 +153,9 @@ public final class SplitUploader implements AutoCloseable {
               SortResult result = sortSplit(split, first.node, failure);
               shuffle.addSortResult(result);
               report.addFindings(result.findings());
+              if (!result.countsBlankRows()) {
+                report.markBlankRowsUncounted();
+              }
               report.addRows(result.computeExtent());
             },
             context);

@@ -180,8 +180,13 @@ public final class WriteProtocol {
       List<Integer> projectionIds,
       RowSource source) {}
 
-  /** The runs made of {@code rowCount} source rows. */
-  public record SortResult(long rowCount, List<RunSummary> runs, DecodeFindings findings) {
+  /**
+   * The runs made of {@code rowCount} source rows.
+   *
+   * @param countsBlankRows whether {@code findings} has their count; a node below protocol version
+   *     6 sends false
+   */
+  public record SortResult(long rowCount, List<RunSummary> runs, DecodeFindings findings, @Tag(Tag.FIRST_HINT) boolean countsBlankRows) {
     RowExtent computeExtent() {
       return runs.stream()
           .filter(run -> run.projectionId() == Projection.BASE_ID)
@@ -231,11 +236,15 @@ public final class WriteProtocol {
    * @param schemaIds the column IDs and the projection IDs with which the runs were written
    * @param digests of each input of a stream, or of a whole shard
    * @param inputDigests of each input of a shard; empty for a stream
-   * @param files the inputs that have rows, and a name or the option UNIQUE_FILE
+   * @param files inputs that have rows; see {@link #listsAllRows}
    * @param brokersByWriteId the brokers that keep the input of the runs
    * @param needsConfirmation whether its client has yet to send COMMIT
    * @param overwrite the range that the load overwrites
    * @param isBlank whether it has no row with content; a broker of protocol version 4 sends false
+   * @param hasAllFiles whether every row is from one of {@code files}; a broker below protocol
+   *     version 6 sends false
+   * @param countsBlankRows whether every node that read its rows has reported the blank ones;
+   *     likewise
    */
   public record SortedInput(
       long writeId,
@@ -249,7 +258,11 @@ public final class WriteProtocol {
       List<Authorization> authorizations,
       boolean needsConfirmation,
       @Nullable RangeOverwrite overwrite,
-      @Tag(Tag.FIRST_HINT) boolean isBlank) {
+      @Tag(Tag.FIRST_HINT) boolean isBlank, boolean hasAllFiles, boolean countsBlankRows) {
+    /** Returns whether every row is known to be from one of {@code files}. */
+    public boolean listsAllRows() {
+      return hasAllFiles || files.size() == Math.max(digests.size(), inputDigests.size());
+    }
     public SortedInput withoutRuns() {
       return new SortedInput(
           writeId,
@@ -262,8 +275,7 @@ public final class WriteProtocol {
           List.of(),
           List.of(),
           needsConfirmation,
-          overwrite,
-          isBlank);
+          overwrite, isBlank, false, countsBlankRows);
     }
   }
 
@@ -285,7 +297,10 @@ public final class WriteProtocol {
    *     had before the table gained that column
    * @param extent null until its rows are decoded, or if a node of an earlier release sent it
    * @param pathEntry a second entry, which covers its partition directories as they are written, so
-   *     that no change of columns affects it; null if it has none
+   *     that no change of columns affects it; null if it has none. That of inserted rows covers
+   *     the positions of their values instead of the columns.
+   * @param valueEntry a third entry, which covers its partition values in the output format of
+   *     their types; null if the directories have that format
    */
   public record FileDigest(
       String name,
@@ -295,7 +310,7 @@ public final class WriteProtocol {
       @Nullable String entry,
       Map<String, Integer> columnIdsByEarlierKey,
       @Nullable RowExtent extent,
-      @Nullable String pathEntry) {
+      @Nullable String pathEntry, @Nullable String valueEntry) {
     public FileDigest {
       columnIdsByEarlierKey = Objects.requireNonNullElse(columnIdsByEarlierKey, Map.of());
     }
@@ -308,13 +323,22 @@ public final class WriteProtocol {
           interpretedDigest,
           entry,
           columnIdsByEarlierKey,
-          newExtent,
-          pathEntry);
+          newExtent, pathEntry, valueEntry);
     }
 
-    /** Returns the keys of its bytes as they were sent and, if that differs, decompressed. */
+    /** Returns the entry that is the same for every spelling of its partition values. */
+    public @Nullable String getNormalizedEntry() {
+      return valueEntry != null ? valueEntry : entry;
+    }
+
+    /** Returns whether a load with {@code storedEntry} has read this input with the same options. */
+    public boolean hasEntry(String storedEntry) {
+      return storedEntry.equals(entry) || storedEntry.equals(valueEntry);
+    }
+
+    /** Returns the keys of its bytes as they were sent, and of its first and third entry. */
     public List<String> listKeys() {
-      return Stream.of(digest, entry)
+      return Stream.of(digest, entry, valueEntry)
           .filter(Objects::nonNull)
           .map(LoadedFiles::getKey)
           .distinct()

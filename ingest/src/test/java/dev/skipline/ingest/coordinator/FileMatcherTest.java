@@ -80,7 +80,7 @@ class FileMatcherTest {
   }
 
   private static List<String> findNames(List<FileDigest> newFiles, List<FileDigest> loadedFiles) {
-    return new FileMatcher(newFiles, List.of(sumDigests(newFiles)), null)
+    return new FileMatcher(newFiles, List.of(sumDigests(newFiles)))
         .findMatches(createRecord(loadedFiles)).stream()
             .map(match -> match.file().name())
             .distinct()
@@ -103,8 +103,6 @@ class FileMatcherTest {
         false,
         DigestingStream.hashStrings(List.of(digest)),
         null,
-        Map.of(),
-        null,
-        null);
+        Map.of(), null, null, null);
   }
 }

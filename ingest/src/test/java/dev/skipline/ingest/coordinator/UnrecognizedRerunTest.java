@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.error.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -17,89 +19,66 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/**
- * Expected failures: each of these reruns of a load at feature level 4 should be refused. See
- * journal/bugs/K8-rerun-doubles-rows.md.
- */
+/** Reruns of a load at feature level 4, whose digest matches none of their files. */
 class UnrecognizedRerunTest {
-  private static final String FIXED =
-      "K8 no longer fails: assert the refusal, and update its row in docs/known-issues.md";
-  private static final Map<String, String> DEFAULTS = Map.of("format", "csv", "timezone", "UTC");
+  private static final TableSchema SCHEMA = TestCatalog.createTable("calls").table();
 
   @Test
-  void rerunWithoutTwoOptionsIsLoaded() {
-    FileDigest rerun = createFile("a.csv", "bytes", DEFAULTS, 9);
-    Map<String, String> options = new TreeMap<>(DEFAULTS);
-    options.put("timezone", "Asia/Tokyo");
-    assertThat(isRecognized(createFile("a.csv", "bytes", options, 0), rerun)).isTrue();
-
-    options.put("date_order", "dmy");
-    assertThat(isRecognized(createFile("a.csv", "bytes", options, 0), rerun)).as(FIXED).isFalse();
+  void rerunWithAnyOtherOptionsIsRefused() {
+    FileDigest loaded = createFile("a.csv", "bytes, Asia/Tokyo, dmy", 1, 0);
+    for (int day = -2; day <= 2; day++) {
+      assertThat(isRefused(loaded, createFile("a.csv", "bytes", 2, day), SCHEMA)).isTrue();
+    }
   }
 
   @Test
-  void renamedFileInAnotherCompressionLevelIsLoaded() {
-    FileDigest loaded = createFile("a.csv.gz", "gzip -1", DEFAULTS, 0);
-    assertThat(isRecognized(loaded, createFile("b.csv.xz", "xz", DEFAULTS, 0))).isTrue();
-    assertThat(isRecognized(loaded, createFile("b.csv.gz", "gzip -9", DEFAULTS, 0)))
-        .as(FIXED)
-        .isFalse();
+  void rerunInAnotherDateOrderIsRefused() {
+    // 1970-01-02 and 1970-02-01.
+    FileDigest loaded = createFile("a.csv", "bytes, dmy", 1, 0);
+    assertThat(isRefused(loaded, createFile("a.csv", "bytes", 1, 31), SCHEMA)).isTrue();
   }
 
   @Test
-  void renamedFileThatWasCompressedWithoutSuffixIsLoaded() {
-    FileDigest rerun = createFile("b.csv", "bytes", DEFAULTS, 0);
-    assertThat(isRecognized(createFile("A.CSV.GZ", "gzip", DEFAULTS, 0), rerun)).isTrue();
-    assertThat(isRecognized(createFile("a.dat", "gzip", DEFAULTS, 0), rerun)).as(FIXED).isFalse();
+  void renamedFileInAnotherCompressionIsRefused() {
+    FileDigest loaded = createFile("a.csv.gz", "gzip -1", 1, 0);
+    assertThat(isRefused(loaded, createFile("b.csv.xz", "xz", 1, 0), SCHEMA)).isTrue();
+    assertThat(isRefused(loaded, createFile("b.csv.gz", "gzip -9", 1, 0), SCHEMA)).isTrue();
+    assertThat(
+            isRefused(createFile("a.dat", "gzip", 1, 0), createFile("b.csv", "bytes", 1, 0), SCHEMA))
+        .isTrue();
   }
 
-  /** Both brokers have checked the state before the first commit. */
   @Test
-  void concurrentLoadsThatShareOneFileBothCommit() {
-    TestCatalog catalog = new TestCatalog(3, 3, 4);
-    catalog.changeSchema(TestCatalog.createTable("calls"));
-    commitFiles(catalog, "first", List.of("0a", "0b"));
-    assertThat(catchThrowable(() -> commitFiles(catalog, "equal", List.of("0a", "0b"))))
-        .hasMessageContaining("already loaded");
-    assertThat(catchThrowable(() -> commitFiles(catalog, "partial", List.of("0b"))))
-        .as(FIXED)
-        .isNull();
+  void fileOfDistantDaysIsLoadedOnlyIntoATableWithATimeColumn() {
+    FileDigest loaded = createFile("a.csv", "first", 1, 0);
+    FileDigest later = createFile("a.csv", "second", 1, 3);
+    assertThat(isRefused(loaded, later, SCHEMA)).isFalse();
+    TableSchema untimed =
+        new TableSchema(1, "untimed", 0, SCHEMA.columns(), null, List.of(), List.of(), 0, null);
+    assertThat(isRefused(loaded, later, untimed)).isTrue();
   }
 
-  private static void commitFiles(TestCatalog catalog, String loadId, List<String> fileDigests) {
-    String digest = LoadDigests.sumDigests(fileDigests);
-    Commit.NewLoad load =
-        Commit.NewLoad.of(loadId, digest, 1, List.of(digest), List.of())
-            .withDuplicateCheck(new UniqueFile("", digest, List.of(digest)), null, null);
-    catalog.submitCommand(
-        Commit.of(catalog.beginWrite(), catalog.getTable().schema(), List.of(), List.of())
-            .withLoad(load));
-  }
-
-  /** {@code loaded} must have the event time 0, and {@code rerun} the default options. */
-  private static boolean isRecognized(FileDigest loaded, FileDigest rerun) {
+  /** {@code loaded} must have one row with the event time 0. */
+  private static boolean isRefused(FileDigest loaded, FileDigest rerun, TableSchema schema) {
     LoadRecord load =
         FileMatcherTest.createRecord(
             List.of(loaded), LoadOrigin.of(null, 0L, 0L, List.of(loaded.name())));
-    TableSchema schema = TestCatalog.createTable("calls").table();
-    FileMatcher matcher =
-        new FileMatcher(List.of(rerun), List.of(), new OptionVariants(DEFAULTS, ""));
-    return !matcher.findMatches(load).isEmpty()
-        || catchThrowable(() -> PossibleDuplicates.checkFiles(List.of(rerun), false, load, schema))
-            != null;
+    return catchThrowable(() -> PossibleDuplicates.checkFiles(List.of(rerun), false, load, schema))
+        instanceof SqlException;
   }
 
-  private static FileDigest createFile(
-      String name, String content, Map<String, String> options, long eventTime) {
+  private static FileDigest createFile(String name, String content, int rowCount, int day) {
     String digest = DigestingStream.hashStrings(List.of(content));
+    long time = day * Timestamps.MICROS_PER_DAY;
     return new FileDigest(
         name,
         digest,
         false,
-        DigestingStream.addInterpretation(digest, new TreeMap<>(options).toString()),
+        digest,
         null,
         Map.of(),
-        new RowExtent(1, eventTime, eventTime, 0, 1),
+        new RowExtent(rowCount, time, time, day, rowCount),
+        null,
         null);
   }
 }

@@ -1,0 +1,93 @@
+package dev.skipline.ingest.coordinator;
+
+import dev.skipline.catalog.state.LoadDigests;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.LoadedFiles.Coverage;
+import dev.skipline.formats.RowExtent;
+import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What identifies the content of a new load, on every route.
+ *
+ * @param files the inputs that have rows, including the {@link InsertedRows}
+ * @param coverage which rows are from {@code files}
+ * @param digests the content digests that a load of the same rows may have
+ * @param hasInsertedRows whether one of {@code files} stands for the rows of INSERT statements
+ * @param lastListedColumnId the greatest ID in the column list of a COPY; 0 if none has one
+ */
+record LoadContent(
+    List<FileDigest> files,
+    Coverage coverage,
+    List<String> digests,
+    boolean hasInsertedRows,
+    int lastListedColumnId) {
+
+  /**
+   * Returns {@code digests}, and the content digest of {@code load} if it has exactly {@code files}
+   * with their options. A digest covers more than the entries do: the compression, the spelling of
+   * partition values, and the columns that an INSERT omits.
+   *
+   * @param files null unless all rows of the new load are from them
+   */
+  static List<String> addEquivalentDigest(
+      List<String> digests, @Nullable List<FileDigest> files, @Nullable LoadRecord load) {
+    if (files == null || files.isEmpty() || load == null || !hasExactlyFiles(load, files)) {
+      return digests;
+    }
+    List<String> allDigests = new ArrayList<>(digests);
+    allDigests.add(LoadDigests.computeContentDigest(load.digest()));
+    return allDigests;
+  }
+
+  /** Distinct files of a load that add up to its row count are all of its files. */
+  private static boolean hasExactlyFiles(LoadRecord load, List<FileDigest> files) {
+    LoadedFiles loadedFiles = load.files();
+    if (loadedFiles == null || load.hasOverwrittenRows()) {
+      return false;
+    }
+    Set<String> entries = new HashSet<>(loadedFiles.listEntries());
+    long rowCount = 0;
+    for (FileDigest file : files) {
+      RowExtent extent = file.extent();
+      if (extent == null || !entries.remove(file.getNormalizedEntry())) {
+        return false;
+      }
+      rowCount += extent.rowCount();
+    }
+    return rowCount == load.rowCount();
+  }
+
+  FileMatcher createMatcher() {
+    return new FileMatcher(files, digests);
+  }
+
+  /** Returns what the load's record stores at {@code featureLevel}. */
+  @Nullable LoadedFiles createLoadedFiles(int featureLevel) {
+    List<String> entries =
+        Stream.<Function<FileDigest, @Nullable String>>of(
+                FileDigest::entry, FileDigest::pathEntry, FileDigest::valueEntry)
+            .flatMap(getEntry -> files.stream().map(getEntry))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    if (featureLevel >= LoadRecord.FEATURE_LEVEL) {
+      return LoadedFiles.of(
+          entries, files.size() > LoadedFiles.MAX_FILE_COUNT ? Coverage.PARTIAL : coverage);
+    }
+    // Without a stored coverage, some entries could pass for all.
+    return featureLevel < LoadedFiles.FEATURE_LEVEL
+            || entries.isEmpty()
+            || coverage != Coverage.ALL_ROWS
+        ? null
+        : LoadedFiles.of(entries, null);
+  }
+}

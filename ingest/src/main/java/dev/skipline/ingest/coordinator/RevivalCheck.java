@@ -1,0 +1,207 @@
+package dev.skipline.ingest.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import com.google.common.base.Suppliers;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.Erasure;
+import dev.skipline.catalog.state.LoadOrigin;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles.Coverage;
+import dev.skipline.catalog.state.OverwriteRules;
+import dev.skipline.catalog.state.RangeOverwrite;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.ingest.coordinator.FileMatcher.Match;
+import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
+import dev.skipline.storage.part.Table;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Keeps a retry or a replacement from bringing back removed rows. It applies to a load that has a
+ * known ID, replaces loads or overwrites a range; any other load is a deliberate one. Content that
+ * cannot be compared counts as the same.
+ *
+ * <p>A DELETE after the check changes parts that the commit removes, so the committer checks again.
+ */
+final class RevivalCheck {
+  private static final String REMEDY =
+      "to load it anyway, drop that load or DELETE the range, load the content under another load"
+          + " ID without replacing anything, and repeat the DELETE";
+
+  private final LoadContent content;
+  private final Supplier<FileMatcher> matcher;
+
+  RevivalCheck(LoadContent content) {
+    this.content = content;
+    matcher = Suppliers.memoize(content::createMatcher);
+  }
+
+  /** Throws if {@code commit}, which adds the load, may revive rows in {@code state}. */
+  void checkCommit(CatalogState state, Commit commit) {
+    Commit.NewLoad load = requireNonNull(commit.load());
+    Table table = state.getTable(commit.tableId());
+    Map<String, LoadRecord> loads = state.getLoads(commit.tableId());
+    LoadRecord original = loads.get(load.loadId());
+    if (original != null) {
+      if (original.isRepeatedBy(
+              load::matchesDigest, load.lastColumnId(), commit.removedLoadIds(), loads)
+          && !original.isReloadedBy(load)) {
+        return;
+      }
+      if (original.removed() || !load.matchesDigest(original.digest())) {
+        checkRemovedContent(table.schema(), original);
+      }
+    }
+    boolean isReplacement = !commit.removedLoadIds().isEmpty() || commit.overwrite() != null;
+    if (isReplacement) {
+      checkDeletedRows(addErasures(state, table, List.copyOf(loads.values())), table, commit, load);
+    } else if (original != null) {
+      checkDeletedRows(addErasures(state, table, List.of(original)), table, commit, load);
+    }
+  }
+
+  /**
+   * Returns {@code loads} as if the erasures from below {@link LoadRecord#FEATURE_LEVEL} were
+   * repeated now, since nothing shows which rows those have seen.
+   */
+  static List<LoadRecord> addErasures(CatalogState state, Table table, List<LoadRecord> loads) {
+    long lastErasureId =
+        state.erasures().erasures().stream()
+            .filter(erasure ->
+                erasure.tableId() == table.schema().id() && erasure.isInLoadRecords() == null)
+            .mapToLong(Erasure::id)
+            .max()
+            .orElse(0);
+    return loads.stream()
+        .map(load -> load.loadNumber() < lastErasureId ? load.recordErasure(table) : load)
+        .toList();
+  }
+
+  /**
+   * Refuses a late retry of content that was removed or replaced under the ID of {@code original},
+   * where its digest differs although the client has sent the same.
+   */
+  private void checkRemovedContent(TableSchema schema, LoadRecord original) {
+    boolean mayHaveOtherColumns =
+        schema.history() != null || schema.lastColumnId() != original.lastColumnId();
+    if (original.removed()
+        && (content.coverage() == Coverage.ALL_FILES
+            || (content.hasInsertedRows() && mayHaveUnknownRows(original, mayHaveOtherColumns)))) {
+      throw SqlException.of(
+          SqlState.UNIQUE_VIOLATION,
+          "load \"%s\" was removed, and these rows cannot be compared with its content, since one of them is the result of a large query or of an earlier release; restore its removal (see system.removals) or use another load ID",
+          original.loadId());
+    }
+    List<Match> matches = matcher.get().findMatches(original);
+    Set<FileDigest> directFiles = new HashSet<>();
+    Set<FileDigest> knownFiles = new HashSet<>();
+    Set<FileDigest> removedFiles = new HashSet<>(content.files());
+    for (Match match : matches) {
+      knownFiles.add(match.file());
+      if (!match.dependsOnColumns()) {
+        directFiles.add(match.file());
+      }
+      if (!match.isSuperseded() && !original.removed()) {
+        removedFiles.remove(match.file());
+      }
+    }
+    if (removedFiles.isEmpty() || !knownFiles.containsAll(content.files())) {
+      return;
+    }
+    // A file with other options is a deliberate reload. An INSERT has none.
+    if (directFiles.containsAll(content.files())
+        ? content.hasInsertedRows() || content.lastListedColumnId() > original.lastColumnId()
+        : mayHaveOtherColumns) {
+      throw LoadRecord.createRemovedContentError(original.loadId());
+    }
+  }
+
+  /** Returns whether {@code load} may have the inserted rows although nothing matches them. */
+  private static boolean mayHaveUnknownRows(LoadRecord load, boolean mayHaveOtherColumns) {
+    LoadOrigin origin = load.origin();
+    return switch (load.getCoverage()) {
+      case ALL_ROWS -> false;
+      case ALL_FILES -> true;
+      // Its digest covers all columns. Releases without an origin had no INSERT.
+      case PARTIAL -> mayHaveOtherColumns && origin != null && origin.fileCount() == 0;
+    };
+  }
+
+  private void checkDeletedRows(
+      List<LoadRecord> loads, Table table, Commit commit, Commit.NewLoad load) {
+    if (loads.stream().noneMatch(other -> other.hasDeletedRows() || other.supersedesDeletedRows())) {
+      return;
+    }
+    // Rows that are present do not return, whatever was deleted from another load of their file.
+    Set<FileDigest> presentFiles = new HashSet<>();
+    for (LoadRecord other : loads) {
+      if (!other.removed()
+          && !other.hasDeletedRows()
+          && isTarget(other, table.schema(), commit, load)) {
+        matcher.get().findMatches(other).stream()
+            .filter(match -> !match.isSuperseded())
+            .forEach(match -> presentFiles.add(match.file()));
+      }
+    }
+    for (LoadRecord other : loads) {
+      if (!other.hasDeletedRows() && !other.supersedesDeletedRows()) {
+        continue;
+      }
+      for (Match match : matcher.get().findMatches(other)) {
+        if (match.mayHaveDeletedRows()
+            && !presentFiles.contains(match.file())) {
+          throw createRefusal(
+              other, "which %s would bring back, since that load had it".formatted(match.file().name()));
+        }
+      }
+      if (isTarget(other, table.schema(), commit, load) && !canCompare(other, load)) {
+        throw createRefusal(
+            other,
+            "and the new content cannot be compared with it, since one of them is the result of a"
+                + " large query or lacks a digest of each file");
+      }
+    }
+  }
+
+  /** Returns whether {@code load} takes the ID of {@code other}, or the place of its rows. */
+  private static boolean isTarget(
+      LoadRecord other, TableSchema schema, Commit commit, Commit.NewLoad load) {
+    RangeOverwrite overwrite = commit.overwrite();
+    return other.loadId().equals(load.loadId())
+        || commit.removedLoadIds().contains(other.loadId())
+        || (overwrite != null
+            && !other.removed()
+            && OverwriteRules.overlapsTimes(schema, other, overwrite.range()));
+  }
+
+  /** Returns whether the lack of a match shows that no deleted row of {@code other} returns. */
+  private boolean canCompare(LoadRecord other, Commit.NewLoad load) {
+    if (!other.hasDeletedRows()) {
+      return content.coverage() == Coverage.ALL_ROWS || !other.loadId().equals(load.loadId());
+    }
+    return content.coverage() == Coverage.ALL_ROWS
+        && switch (other.getCoverage()) {
+          case ALL_ROWS -> true;
+          case ALL_FILES -> !content.hasInsertedRows();
+          case PARTIAL -> false;
+        };
+  }
+
+  private static SqlException createRefusal(LoadRecord load, String problem) {
+    return SqlException.of(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "%s rows of load \"%s\", %s; %s",
+        load.countDeletedRows() > 0
+            ? "DELETE has removed " + load.countDeletedRows()
+            : "a DELETE or an erasure may have covered",
+        load.loadId(),
+        problem,
+        REMEDY);
+  }
+}

@@ -1,0 +1,472 @@
+package dev.skipline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.cli.load.LoadCommand;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/**
+ * Repeats and replaces a load on every route, after every kind of removal and a change of columns.
+ * No retry or replacement revives or doubles a row, a success has all its rows, and the deliberate
+ * reloads work.
+ */
+class RevivalTest {
+  private static final long SEED = Long.getLong("revival.seed", 1);
+  private static final String SUCCESS = "00000";
+  private static final Pattern SQL_STATE = Pattern.compile("SQLSTATE (\\w{5})");
+  private static final LocalDate TODAY = LocalDate.now(ZoneOffset.UTC);
+  private static final LocalDate OLD_DAY = TODAY.minusDays(30);
+
+  /** Has the row that is deleted. */
+  private static final Input FIRST = new Input(0, OLD_DAY, "first");
+
+  private static final Input SECOND = new Input(10, TODAY, "second");
+  private static final Input CORRECTED = new Input(10, TODAY, "corrected");
+  private static final List<Input> ORIGINAL = List.of(FIRST, SECOND);
+  private static final List<Input> OTHER =
+      List.of(new Input(20, OLD_DAY, "other"), new Input(30, TODAY, "other"));
+
+  private static TestCluster cluster;
+  private static int tableCount;
+
+  @TempDir Path directory;
+
+  private enum Route {
+    COMMAND,
+    COPY,
+    INSERT,
+    /** An INSERT whose rows stay on the storage nodes. */
+    QUERY
+  }
+
+  private enum Step {
+    DELETE,
+    ERASE,
+    DROP,
+    TRUNCATE,
+    REPLACE,
+    OVERWRITE,
+    EXPIRE
+  }
+
+  /** Ten rows of one day. */
+  private record Input(int firstId, LocalDate day, String note) {
+    Stream<String> formatRows(String format) {
+      return IntStream.range(firstId, firstId + 10).mapToObj(id -> format.formatted(id, day, note));
+    }
+
+    String formatCsv() {
+      return formatRows("%d,%s,%s\n").collect(Collectors.joining("", "id,day,note\n", ""));
+    }
+  }
+
+  private record Request(
+      Route route,
+      List<Input> inputs,
+      @Nullable String loadId,
+      @Nullable String replacedId,
+      boolean isOverwrite) {
+    static Request of(Route route, List<Input> inputs, @Nullable String loadId) {
+      return new Request(route, inputs, loadId, null, false);
+    }
+
+    List<String> listRows() {
+      return inputs.stream().flatMap(input -> input.formatRows("%d|%s|%s")).toList();
+    }
+  }
+
+  private record Scenario(String table, Route route, List<Step> steps, String columnChange) {
+    boolean hasStep(Step... kinds) {
+      return Stream.of(kinds).anyMatch(steps::contains);
+    }
+  }
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.startWithSingleMember(3, 1);
+    cluster.executeSql("CREATE TABLE staging (id int, day date, note text)");
+    for (Input input : List.of(FIRST, SECOND, CORRECTED, OTHER.getFirst(), OTHER.getLast())) {
+      cluster.copyCsv("staging", input.formatRows("%d,%s,%s\n").collect(Collectors.joining()));
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void noRetryOrReplacementRevivesRows() throws Exception {
+    Random random = new Random(SEED);
+    List<List<Step>> histories =
+        List.of(
+            List.of(),
+            List.of(Step.DELETE),
+            List.of(Step.ERASE),
+            List.of(Step.DROP),
+            List.of(Step.TRUNCATE),
+            List.of(Step.REPLACE),
+            List.of(Step.OVERWRITE),
+            List.of(Step.EXPIRE),
+            List.of(Step.DELETE, Step.DROP),
+            List.of(Step.DELETE, Step.REPLACE),
+            List.of(Step.DROP, Step.ERASE),
+            List.of(Step.REPLACE, Step.ERASE),
+            List.of(Step.OVERWRITE, Step.ERASE),
+            List.of(Step.EXPIRE, Step.ERASE));
+    List<String> columnChanges =
+        new ArrayList<>(
+            List.of("ADD added text", "DROP spare", "DROP spare, ADD spare text", "ALTER id TYPE bigint"));
+    List<Scenario> scenarios = new ArrayList<>();
+    for (List<Step> steps : histories) {
+      Collections.shuffle(columnChanges, random);
+      for (Route route : Route.values()) {
+        Scenario scenario =
+            new Scenario(createTable(), route, steps, columnChanges.get(route.ordinal()));
+        assertThat(sendLoad(scenario.table, Request.of(route, ORIGINAL, "a"))).isEqualTo(SUCCESS);
+        // Retention runs in the background, while other scenarios are checked.
+        if (scenario.hasStep(Step.EXPIRE)) {
+          setRetention(scenario.table, 10);
+        }
+        scenarios.add(scenario);
+      }
+    }
+    SoftAssertions softly = new SoftAssertions();
+    for (Scenario scenario : scenarios) {
+      for (Step step : scenario.steps) {
+        runStep(scenario, step);
+      }
+      cluster.executeSql("ALTER TABLE " + scenario.table + " " + scenario.columnChange);
+      checkRetries(scenario, softly);
+      if (scenario.hasStep(Step.DELETE, Step.ERASE)) {
+        checkReplacements(scenario, random, softly);
+      }
+      checkDeliberateLoads(scenario, softly);
+    }
+    softly.assertAll();
+  }
+
+  private void runStep(Scenario scenario, Step step) throws Exception {
+    String table = scenario.table;
+    switch (step) {
+      case DELETE -> cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+      case ERASE -> cluster.executeSql("DELETE FROM " + table + " WHERE id = 7 WITH PURGE");
+      case DROP -> cluster.executeSql("ALTER TABLE " + table + " DROP LOAD 'a'");
+      case TRUNCATE -> cluster.executeSql("TRUNCATE " + table);
+      case REPLACE ->
+          assertThat(sendLoad(table, new Request(Route.COPY, OTHER, "a", "a", false)))
+              .isEqualTo(SUCCESS);
+      case OVERWRITE ->
+          assertThat(sendLoad(table, new Request(Route.COPY, OTHER, "overwrite", null, true)))
+              .isEqualTo(SUCCESS);
+      case EXPIRE -> {
+        cluster.waitUntilResult("SELECT count(*) FROM " + table, "10");
+        setRetention(table, 400);
+      }
+    }
+  }
+
+  /** Sends the original request again, and its files without an ID. */
+  private void checkRetries(Scenario scenario, SoftAssertions softly) throws Exception {
+    List<String> before = listRows(scenario.table);
+    if (scenario.route == Route.COMMAND || scenario.route == Route.COPY) {
+      Request rerun = Request.of(Route.COMMAND, ORIGINAL, null);
+      // A file whose load is gone may be read with other options, unless rows were deleted.
+      if (scenario.route == Route.COMMAND
+          || scenario.hasStep(Step.DELETE, Step.ERASE)
+          || !scenario.hasStep(Step.DROP, Step.TRUNCATE, Step.REPLACE)) {
+        boolean isSkipped = scenario.route == Route.COMMAND && scenario.steps.isEmpty();
+        checkLoad(scenario, rerun, before, softly, isSkipped ? SUCCESS : "23505");
+      }
+    }
+    Request retry = Request.of(scenario.route, ORIGINAL, "a");
+    if (scenario.route == Route.QUERY || scenario.hasStep(Step.DROP, Step.TRUNCATE, Step.REPLACE)) {
+      checkLoad(scenario, retry, before, softly, "23505");
+    } else if (!scenario.hasStep(Step.EXPIRE)) {
+      checkLoad(scenario, retry, before, softly, SUCCESS);
+    } else if (scenario.hasStep(Step.ERASE)) {
+      checkLoad(scenario, retry, before, softly, "55000");
+    } else {
+      checkLoad(scenario, retry, retry.listRows(), softly, SUCCESS);
+    }
+  }
+
+  /** Sends the input with the deleted row in every way that replaces something. */
+  private void checkReplacements(Scenario scenario, Random random, SoftAssertions softly)
+      throws Exception {
+    List<String> before = listRows(scenario.table);
+    boolean isFile = scenario.route == Route.COMMAND || scenario.route == Route.COPY;
+    List<Request> requests = new ArrayList<>();
+    if (isFile) {
+      for (Route route : List.of(Route.COMMAND, Route.COPY)) {
+        List<Input> inputs = List.of(FIRST, CORRECTED);
+        requests.add(new Request(route, inputs, "a", "a", false));
+        requests.add(new Request(route, inputs, null, null, true));
+        requests.add(new Request(route, random.nextBoolean() ? ORIGINAL : inputs, "c", null, true));
+        if (scenario.hasStep(Step.DROP)) {
+          requests.add(Request.of(route, inputs, "a"));
+        } else {
+          requests.add(new Request(route, ORIGINAL, "b", "a", false));
+        }
+      }
+    } else if (scenario.route == Route.INSERT || !scenario.hasStep(Step.REPLACE)) {
+      requests.add(new Request(Route.INSERT, ORIGINAL.reversed(), "a", "a", false));
+      if (!scenario.hasStep(Step.DROP)) {
+        requests.add(new Request(Route.INSERT, ORIGINAL, "b", "a", false));
+      }
+    }
+    requests.add(new Request(Route.QUERY, ORIGINAL, "a", "a", false));
+    Collections.shuffle(requests, random);
+    for (Request request : requests) {
+      checkLoad(scenario, request, before, softly, "55000", "23505");
+    }
+  }
+
+  private void checkDeliberateLoads(Scenario scenario, SoftAssertions softly) throws Exception {
+    List<Input> fresh = List.of(new Input(40, OLD_DAY, "fresh"), new Input(50, TODAY, "fresh"));
+    Route fileRoute = scenario.route == Route.COMMAND ? Route.COPY : Route.COMMAND;
+    Request overwrite =
+        new Request(
+            fileRoute, scenario.hasStep(Step.DELETE, Step.ERASE) ? fresh : ORIGINAL, "d", null, true);
+    checkLoad(scenario, overwrite, overwrite.listRows(), softly, SUCCESS);
+    cluster.executeSql("TRUNCATE " + scenario.table);
+    Request reload = Request.of(scenario.route, ORIGINAL, "e");
+    checkLoad(scenario, reload, reload.listRows(), softly, SUCCESS);
+    Request correction = new Request(scenario.route, List.of(FIRST, CORRECTED), "f", "e", false);
+    checkLoad(scenario, correction, correction.listRows(), softly, SUCCESS);
+  }
+
+  private void checkLoad(
+      Scenario scenario,
+      Request request,
+      List<String> expectedRows,
+      SoftAssertions softly,
+      String... expectedStates)
+      throws Exception {
+    String description = "seed %d, %s, %s".formatted(SEED, scenario, request);
+    softly.assertThat(sendLoad(scenario.table, request)).as(description).isIn(List.of(expectedStates));
+    softly.assertThat(listRows(scenario.table)).as(description).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void perFileRerunDoesNotSkipAFileWithDeletedRows() throws Exception {
+    String table = createTable();
+    Path file = writeFile(FIRST);
+    runCommand(table, "--per-file", file.toString()).assertSuccess();
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    CommandResult rerun = runCommand(table, "--per-file", file.toString());
+    assertThat(rerun.exitStatus()).isEqualTo(1);
+    assertThat(rerun.errors()).contains("DELETE removed rows");
+    assertThat(listRows(table)).hasSize(9);
+  }
+
+  @Test
+  void retryNamingAReplacedColumnRevivesNoDroppedLoad() throws Exception {
+    for (Route route : List.of(Route.COPY, Route.INSERT)) {
+      String table = createTable();
+      assertThat(sendLoad(table, Request.of(route, ORIGINAL, "a"))).isEqualTo(SUCCESS);
+      cluster.executeSql("ALTER TABLE " + table + " DROP LOAD 'a'");
+      cluster.executeSql("ALTER TABLE " + table + " DROP note, ADD note text");
+      assertThat(sendLoad(table, Request.of(route, ORIGINAL, "a"))).isEqualTo("23505");
+      assertThat(sendLoad(table, Request.of(route, OTHER, "a"))).isEqualTo(SUCCESS);
+    }
+  }
+
+  @Test
+  void restoredRowDoesNotMakeAnExpiredDayComplete() throws Exception {
+    String table = createTable();
+    Request request = Request.of(Route.COPY, ORIGINAL, "a");
+    assertThat(sendLoad(table, request)).isEqualTo(SUCCESS);
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    expireOldDay(table);
+    cluster.executeSql("PURGE REMOVAL " + findRemovalId(table, "retention"));
+    cluster.executeSql("RESTORE REMOVAL " + findRemovalId(table, "delete"));
+    assertThat(listIncompleteLoads(table)).containsExactly("a");
+    assertThat(sendLoad(table, request)).isEqualTo(SUCCESS);
+    assertThat(listRows(table)).isEqualTo(request.listRows());
+    assertThat(listIncompleteLoads(table)).isEmpty();
+  }
+
+  @Test
+  void resendOmitsARangeThatWasOverwrittenWhileItsLoadWasDropped() throws Exception {
+    String table = createTable();
+    Request request = Request.of(Route.COPY, ORIGINAL, "a");
+    assertThat(sendLoad(table, request)).isEqualTo(SUCCESS);
+    expireOldDay(table);
+    cluster.executeSql("ALTER TABLE " + table + " DROP LOAD 'a'");
+    Input corrected = new Input(0, OLD_DAY, "corrected");
+    runCommand(
+            table,
+            "--replace-range",
+            OLD_DAY.toString(),
+            OLD_DAY.plusDays(1).toString(),
+            writeFile(corrected).toString())
+        .assertSuccess();
+    cluster.executeSql("RESTORE REMOVAL " + findRemovalId(table, "drop_load"));
+    assertThat(sendLoad(table, request)).isEqualTo("55000");
+    cluster.executeSql("PURGE REMOVAL " + findRemovalId(table, "overwrite"));
+    assertThat(sendLoad(table, request)).isEqualTo(SUCCESS);
+    assertThat(sendLoad(table, new Request(Route.COPY, ORIGINAL, "b", "a", false)))
+        .isEqualTo("55000");
+    assertThat(listRows(table))
+        .isEqualTo(Request.of(Route.COPY, List.of(corrected, SECOND), null).listRows());
+  }
+
+  @Test
+  void spellingOfAPartitionValueDoesNotMakeAFileNew() throws Exception {
+    String table = createTable();
+    List<String> paths = new ArrayList<>();
+    for (String partition : List.of("spare=09", "spare=9", "spare=009", "spare=10")) {
+      Path partitionDirectory = Files.createDirectory(directory.resolve(partition));
+      paths.add(Files.writeString(partitionDirectory.resolve("a.csv"), "id\n1\n").toString());
+    }
+    assertThat(runCommand(table, paths.get(0), paths.get(2)).errors()).contains("same content");
+    runCommand(table, "--load-id=a", paths.getFirst()).assertSuccess();
+    for (String path : paths) {
+      runCommand(table, path).assertSuccess();
+    }
+    cluster.executeSql("ALTER TABLE " + table + " DROP LOAD 'a'");
+    assertThat(runCommand(table, "--load-id=a", paths.get(1)).errors()).contains("23505");
+    assertThat(cluster.queryRows("SELECT spare FROM " + table)).containsExactly("10");
+  }
+
+  private static String createTable() throws Exception {
+    String table = "revival_" + tableCount++;
+    cluster.executeSql(
+        "CREATE TABLE " + table + " (id int, day date, note text, spare int) WITH (time_column = 'day')");
+    return table;
+  }
+
+  private static void setRetention(String table, int days) throws Exception {
+    cluster.executeSql("ALTER TABLE %s SET (retention_days = %d)".formatted(table, days));
+  }
+
+  private static void expireOldDay(String table) throws Exception {
+    setRetention(table, 10);
+    cluster.waitUntilResult("SELECT count(*) FROM " + table, "10");
+    setRetention(table, 400);
+  }
+
+  private static String findRemovalId(String table, String cause) throws Exception {
+    return cluster
+        .queryRows(
+            "SELECT removal_id FROM system.removals WHERE table_name = '%s' AND cause = '%s'"
+                .formatted(table, cause))
+        .getFirst();
+  }
+
+  private static List<String> listIncompleteLoads(String table) throws Exception {
+    return cluster.queryRows(
+        "SELECT load_id FROM system.loads WHERE incomplete AND table_name = '" + table + "'");
+  }
+
+  private static List<String> listRows(String table) throws Exception {
+    return cluster.queryRows("SELECT id, day, note FROM " + table + " ORDER BY id");
+  }
+
+  /** Returns the SQLSTATE. An overwrite covers both days. */
+  private String sendLoad(String table, Request request) throws IOException {
+    if (request.route == Route.COMMAND) {
+      return sendFiles(table, request);
+    }
+    try (Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "BEGIN");
+      if (request.loadId != null) {
+        TestCluster.executeSql(connection, "SET skipline.load_id = '" + request.loadId + "'");
+      }
+      if (request.replacedId != null) {
+        TestCluster.executeSql(
+            connection, "SET skipline.replace_load_id = '" + request.replacedId + "'");
+      }
+      for (Input input : request.inputs) {
+        sendInput(connection, table + " (id, day, note)", request, input);
+      }
+      TestCluster.executeSql(connection, "COMMIT");
+      return SUCCESS;
+    } catch (SQLException failure) {
+      return String.valueOf(failure.getSQLState());
+    }
+  }
+
+  private static void sendInput(Connection connection, String target, Request request, Input input)
+      throws IOException, SQLException {
+    if (request.route == Route.COPY) {
+      String range =
+          request.isOverwrite
+              ? ", REPLACE_START '%s', REPLACE_END '%s'".formatted(OLD_DAY, TODAY.plusDays(1))
+              : "";
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn(
+              "COPY %s FROM STDIN (FORMAT csv, HEADER%s)".formatted(target, range),
+              new StringReader(input.formatCsv()));
+    } else if (request.route == Route.INSERT) {
+      TestCluster.executeSql(
+          connection,
+          input
+              .formatRows("(%d, '%s', '%s')")
+              .collect(Collectors.joining(", ", "INSERT INTO " + target + " VALUES ", "")));
+    } else {
+      TestCluster.executeSql(connection, "SET skipline.distribution = always");
+      TestCluster.executeSql(
+          connection,
+          "INSERT INTO %s SELECT * FROM staging WHERE day = '%s' AND note = '%s'"
+              .formatted(target, input.day, input.note));
+    }
+  }
+
+  private String sendFiles(String table, Request request) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("--parallel=2"));
+    if (request.loadId != null) {
+      arguments.add("--load-id=" + request.loadId);
+    }
+    if (request.replacedId != null) {
+      arguments.add("--replace=" + request.replacedId);
+    }
+    if (request.isOverwrite) {
+      arguments.addAll(List.of("--replace-range", OLD_DAY.toString(), TODAY.plusDays(1).toString()));
+    }
+    for (Input input : request.inputs) {
+      arguments.add(writeFile(input).toString());
+    }
+    CommandResult result = runCommand(table, arguments.toArray(String[]::new));
+    Matcher state = SQL_STATE.matcher(result.errors());
+    return result.exitStatus() == 0 ? SUCCESS : state.find() ? state.group(1) : result.errors();
+  }
+
+  private Path writeFile(Input input) throws IOException {
+    return Files.writeString(
+        directory.resolve(input.note + input.firstId + ".csv"), input.formatCsv());
+  }
+
+  private static CommandResult runCommand(String table, String... arguments) throws IOException {
+    return CommandResult.runInProcess(
+        new LoadCommand(),
+        Stream.concat(Stream.of("--url=" + cluster.getUrl(), "--table=" + table), Stream.of(arguments))
+            .toArray(String[]::new));
+  }
+}
