@@ -6,6 +6,7 @@ import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.planner.access.workload.WorkloadLog;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.Empty;
@@ -17,8 +18,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link Advisor} and the {@link LearnedBuilder} on the catalog leader. The projections
@@ -32,7 +31,6 @@ public final class Learner implements AutoCloseable {
   public static final RpcMethod<Empty, WorkloadLog.Report> GET_REPORT =
       new RpcMethod<>("learning.getReport", Empty.class, WorkloadLog.Report.class).asBulk();
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Learner.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private final CatalogClient catalog;
@@ -85,7 +83,7 @@ public final class Learner implements AutoCloseable {
           try {
             while (!isClosed) {
               CatalogState state = catalog.getCachedState();
-              preparation.accept(state);
+              BackgroundSteps.tryAction("A step of " + name, () -> preparation.accept(state));
               boolean hasWork = false;
               for (Table table : state.tables().values()) {
                 hasWork |= state.isLearning() && runStep(table, step);
@@ -101,18 +99,9 @@ public final class Learner implements AutoCloseable {
   }
 
   private boolean runStep(Table table, Predicate<Table> step) {
-    try {
-      return step.test(table);
-    } catch (RuntimeException | OutOfMemoryError failure) {
-      FatalErrors.exitIfFatal(failure);
-      if (!isClosed) {
-        LOGGER.warn(
-            "Learning for table {} failed and will be retried: {}",
-            table.schema().name(),
-            failure.toString());
-      }
-      return false;
-    }
+    return !isClosed
+        && BackgroundSteps.tryStep(
+            "Learning for table " + table.schema().name(), () -> step.test(table));
   }
 
   @Override

@@ -8,9 +8,9 @@ import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.PartReference;
-import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -52,7 +52,7 @@ public final class Compactor {
   private static final int MIN_PERIODIC_LOAD_COUNT = 4;
   private static final long MIN_POLL_MILLIS = 5;
 
-  private record DayKey(long tableId, int projectionId, int day) {}
+  record DayKey(long tableId, int projectionId, int day) {}
 
   /**
    * When this leader first saw the day with its current number of base rows.
@@ -99,6 +99,14 @@ public final class Compactor {
   /** Starts the jobs that are due and fit, then waits up to {@code timeout} for any job to end. */
   void runJobs(Duration timeout) throws InterruptedException {
     CatalogState state = CLOCK_RATE == 1 ? catalog.getCachedState() : readFreshState();
+    BackgroundSteps.tryAction("The start of compactions", () -> startJobs(state));
+    if (finishedJobs.tryAcquire(
+        Math.max(MIN_POLL_MILLIS, timeout.toMillis() / CLOCK_RATE), TimeUnit.MILLISECONDS)) {
+      finishedJobs.drainPermits();
+    }
+  }
+
+  private void startJobs(CatalogState state) {
     int maxJobCount = Math.max(MIN_JOB_COUNT, state.nodes().size() / NODES_PER_JOB);
     NavigableMap<DayKey, List<Part>> merges = findMerges(state);
     while (!merges.isEmpty() && runningJobCount.get() < maxJobCount) {
@@ -115,10 +123,6 @@ public final class Compactor {
       claimedDays.addAll(days);
       runningJobCount.incrementAndGet();
       Thread.startVirtualThread(() -> runJob(tableId, plan, days));
-    }
-    if (finishedJobs.tryAcquire(
-        Math.max(MIN_POLL_MILLIS, timeout.toMillis() / CLOCK_RATE), TimeUnit.MILLISECONDS)) {
-      finishedJobs.drainPermits();
     }
   }
 
@@ -142,7 +146,7 @@ public final class Compactor {
   }
 
   /** Indexes and rollups are cheap to merge and come first; most queries read the newest days. */
-  private NavigableMap<DayKey, List<Part>> findMerges(CatalogState state) {
+  NavigableMap<DayKey, List<Part>> findMerges(CatalogState state) {
     NavigableMap<DayKey, List<Part>> merges =
         new TreeMap<>(
             Comparator.<DayKey, Boolean>comparing(key -> key.projectionId == Projection.BASE_ID)
@@ -151,57 +155,72 @@ public final class Compactor {
                 .thenComparingInt(DayKey::projectionId));
     Map<DayKey, DayActivity> previousActivities = activities;
     activities = new HashMap<>();
-    long nowNanos = System.nanoTime();
     Set<Long> reservedLoads = state.collectReservedLoads();
     for (Table table : state.tables().values()) {
-      long tableId = table.schema().id();
-      Predicate<Part> isMergeable =
-          Retention.selectPendingParts(table, parts -> areReadable(parts, state)).negate();
-      table
-          .getParts(Projection.BASE_ID)
-          .getPartsByDay()
-          .forEach((day, baseParts) -> {
-            DayKey baseKey = new DayKey(tableId, Projection.BASE_ID, day);
-            long rowCount = baseParts.stream().mapToLong(Part::rowCount).sum();
-            DayActivity previous = previousActivities.get(baseKey);
-            DayActivity activity =
-                previous != null
-                    ? previous.recordRowCount(rowCount, nowNanos)
-                    : new DayActivity(rowCount, nowNanos, 1, Long.MAX_VALUE);
-            activities.put(baseKey, activity);
-            // The removal of a load would fail the merge, or the merge the removal.
-            if (holdsAny(baseParts, reservedLoads)) {
-              return;
-            }
-            table
-                .partsByProjection()
-                .forEach((projectionId, parts) -> {
-                  List<Part> merged =
-                      CompactionPolicy.selectRewrite(
-                          table.schema(),
-                          parts.getDayParts(day).stream().filter(isMergeable).toList(),
-                          Duration.ofNanos(nowNanos - activity.changeNanos)
-                              .multipliedBy(CLOCK_RATE),
-                          activity.getLoadInterval().multipliedBy(CLOCK_RATE));
-                  if (!merged.isEmpty() && areReadable(merged, state)) {
-                    merges.put(new DayKey(tableId, projectionId, day), merged);
-                  }
-                });
-          });
-      for (List<Part> outdated : BucketCountPolicy.listOutdatedParts(table, state.nodes().size())) {
-        Part first = outdated.getFirst();
-        if (areReadable(outdated, state)) {
-          merges.putIfAbsent(new DayKey(tableId, first.projectionId(), first.day()), outdated);
-        }
-      }
-      groupErasedParts(state, tableId)
-          .forEach((key, parts) -> {
-            if (areReadable(parts, state) && !holdsAny(parts, reservedLoads)) {
-              merges.put(key, parts);
-            }
-          });
+      BackgroundSteps.tryAction(
+          "The compaction planning of table " + table.schema().name(),
+          () -> merges.putAll(findTableMerges(state, table, reservedLoads, previousActivities)));
     }
+    failureCounts
+        .keySet()
+        .removeIf(
+            key -> !activities.containsKey(new DayKey(key.tableId, Projection.BASE_ID, key.day)));
     claimedDays.forEach(merges::remove);
+    return merges;
+  }
+
+  private Map<DayKey, List<Part>> findTableMerges(
+      CatalogState state,
+      Table table,
+      Set<Long> reservedLoads,
+      Map<DayKey, DayActivity> previousActivities) {
+    Map<DayKey, List<Part>> merges = new HashMap<>();
+    long nowNanos = System.nanoTime();
+    long tableId = table.schema().id();
+    Predicate<Part> isMergeable =
+        Retention.selectPendingParts(table, parts -> areReadable(parts, state)).negate();
+    table
+        .getParts(Projection.BASE_ID)
+        .getPartsByDay()
+        .forEach((day, baseParts) -> {
+          DayKey baseKey = new DayKey(tableId, Projection.BASE_ID, day);
+          long rowCount = baseParts.stream().mapToLong(Part::rowCount).sum();
+          DayActivity previous = previousActivities.get(baseKey);
+          DayActivity activity =
+              previous != null
+                  ? previous.recordRowCount(rowCount, nowNanos)
+                  : new DayActivity(rowCount, nowNanos, 1, Long.MAX_VALUE);
+          activities.put(baseKey, activity);
+          // The removal of a load would fail the merge, or the merge the removal.
+          if (holdsAny(baseParts, reservedLoads)) {
+            return;
+          }
+          table
+              .partsByProjection()
+              .forEach((projectionId, parts) -> {
+                List<Part> merged =
+                    CompactionPolicy.selectRewrite(
+                        table.schema(),
+                        parts.getDayParts(day).stream().filter(isMergeable).toList(),
+                        Duration.ofNanos(nowNanos - activity.changeNanos).multipliedBy(CLOCK_RATE),
+                        activity.getLoadInterval().multipliedBy(CLOCK_RATE));
+                if (!merged.isEmpty() && areReadable(merged, state)) {
+                  merges.put(new DayKey(tableId, projectionId, day), merged);
+                }
+              });
+        });
+    for (List<Part> outdated : BucketCountPolicy.listOutdatedParts(table, state.nodes().size())) {
+      Part first = outdated.getFirst();
+      if (areReadable(outdated, state)) {
+        merges.putIfAbsent(new DayKey(tableId, first.projectionId(), first.day()), outdated);
+      }
+    }
+    groupErasedParts(state, tableId)
+        .forEach((key, parts) -> {
+          if (areReadable(parts, state) && !holdsAny(parts, reservedLoads)) {
+            merges.put(key, parts);
+          }
+        });
     return merges;
   }
 
@@ -233,14 +252,13 @@ public final class Compactor {
   private void runJob(long tableId, RewritePlan plan, List<DayKey> days) {
     Duration retryDelay = Duration.ZERO;
     try {
-      mergeParts(tableId, plan);
-      days.forEach(failureCounts::remove);
-    } catch (RuntimeException | OutOfMemoryError failure) {
-      FatalErrors.exitIfFatal(failure);
-      LOGGER.warn(
-          "A compaction of table {} failed and will be retried: {}", tableId, failure.toString());
-      days.forEach(day -> failureCounts.merge(day, 1, Integer::sum));
-      retryDelay = FAILURE_DELAY.multipliedBy(failureCounts.getOrDefault(days.getFirst(), 1));
+      if (BackgroundSteps.tryAction(
+          "A compaction of table " + tableId, () -> mergeParts(tableId, plan))) {
+        days.forEach(failureCounts::remove);
+      } else {
+        days.forEach(day -> failureCounts.merge(day, 1, Integer::sum));
+        retryDelay = FAILURE_DELAY.multipliedBy(failureCounts.getOrDefault(days.getFirst(), 1));
+      }
     } finally {
       runningJobCount.decrementAndGet();
       finishedJobs.release();

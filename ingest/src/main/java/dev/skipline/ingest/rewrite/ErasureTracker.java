@@ -9,6 +9,7 @@ import dev.skipline.catalog.state.Erasure;
 import dev.skipline.catalog.state.Erasure.Phase;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.worker.read.ErasureService;
@@ -72,7 +73,10 @@ final class ErasureTracker {
     Supplier<Set<FileId>> referencedFiles = Suppliers.memoize(() -> collectReferencedFiles(state));
     boolean hasAdvanced = false;
     for (Erasure erasure : erasures) {
-      hasAdvanced |= advanceErasure(erasure, state, referencedFiles);
+      hasAdvanced |=
+          BackgroundSteps.tryStep(
+              "A step of erasure " + erasure.id(),
+              () -> advanceErasure(erasure, state, referencedFiles));
     }
     if (hasAdvanced) {
       catalog.readState().close();
