@@ -13,6 +13,7 @@ import dev.skipline.catalog.state.CommandResult;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.ProtocolVersion;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
 import java.time.Duration;
@@ -114,7 +115,9 @@ public final class CatalogConnection {
    * Commits {@code command} exactly once and returns its result's value, or throws its rejection.
    */
   public long submitCommand(CatalogCommand command, Duration timeout) {
-    var request = new CatalogProtocol.SubmitRequest(UUID.randomUUID().toString(), command);
+    var request =
+        new CatalogProtocol.SubmitRequest(
+            UUID.randomUUID().toString(), command, ProtocolVersion.LATEST);
     CommandResult result;
     try {
       result = callLeader(CatalogProtocol.SUBMIT, request, timeout);

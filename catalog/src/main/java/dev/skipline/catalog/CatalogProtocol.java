@@ -13,6 +13,7 @@ import dev.skipline.catalog.state.CommandResult;
 import dev.skipline.catalog.state.Lineage;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.catalog.state.Tombstone;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcMethod;
@@ -74,8 +75,13 @@ public final class CatalogProtocol {
   /** Whether the log of {@code member} is verified, and ends with a {@link StateIdentity}. */
   public record StateConfirmation(NodeAddress member, boolean isCurrent) {}
 
-  /** A request to commit {@code command}; retries repeat {@code requestId}. */
-  public record SubmitRequest(String requestId, CatalogCommand command) {}
+  /**
+   * A request to commit {@code command}; retries repeat {@code requestId}.
+   *
+   * @param protocolVersion the sender's latest; 0 if it is below 6
+   */
+  public record SubmitRequest(
+      String requestId, CatalogCommand command, @Tag(Tag.FIRST_HINT) int protocolVersion) {}
 
   /**
    * A storage node's periodic report.

@@ -1,6 +1,5 @@
 package dev.skipline.formats;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -11,6 +10,7 @@ import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.net.URLDecoder;
 import java.util.Collections;
 import java.util.Comparator;

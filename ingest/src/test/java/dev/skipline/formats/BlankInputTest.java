@@ -5,35 +5,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.DataType;
+import dev.skipline.ingest.worker.RecordSource;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Storage nodes of protocol version 4 report their row count, but no blank rows. */
+/** Only a decoder knows which rows are blank, so a replacement needs its report. */
 class BlankInputTest {
   @TempDir Path directory;
 
   @Test
-  void brokerRecognizesBlankRows() throws IOException {
+  void decoderRecognizesBlankRows() throws IOException {
     assertThat(hasContent("a,b\n,\n")).isFalse();
     assertThat(hasContent("a,b\r\n\"\", \r\n")).isFalse();
     assertThat(hasContent("a,b\n" + ",\n".repeat(1 << 20) + ",x\n")).isTrue();
   }
 
-  /** An expected failure: only the decoder knows that a row repeats the header. */
   @Test
-  void repeatedHeaderBesideBlankRowsCountsAsContent() throws IOException {
-    assertThat(hasContent("a,b\n,\na,b\n"))
-        .as(
-            "N280 no longer fails: invert this assertion, and update its row in docs/known-issues.md")
-        .isTrue();
+  void repeatedHeaderBesideBlankRowsIsNoContent() throws IOException {
+    assertThat(hasContent("a,b\n,\na,b\n")).isFalse();
   }
 
   private boolean hasContent(String csv) throws IOException {
     InputReport report = new InputReport("input");
+    ByteArrayOutputStream splitBytes = new ByteArrayOutputStream();
     InputSplitter.splitInput(
         new ByteArrayInputStream(csv.getBytes(UTF_8)),
         decompressed -> decompressed,
@@ -45,7 +45,9 @@ class BlankInputTest {
         report,
         new SplitSink() {
           @Override
-          public void appendBytes(byte[] bytes, int start, int end) {}
+          public void appendBytes(byte[] bytes, int start, int end) {
+            splitBytes.write(bytes, start, end - start);
+          }
 
           @Override
           public boolean isSplitFull() {
@@ -54,7 +56,16 @@ class BlankInputTest {
 
           @Override
           public void finishSplit(InputSplit split) {
-            report.addRows(RowExtent.ofRowCount(1));
+            ByteBuffer bytes = ByteBuffer.wrap(splitBytes.toByteArray());
+            splitBytes.reset();
+            RecordSource source =
+                new RecordSource(
+                    (RecordSplit) split,
+                    (offset, target, targetOffset, length) ->
+                        bytes.get((int) offset, target, targetOffset, length),
+                    () -> {});
+            report.addFindings(source.getFindings());
+            report.addRows(RowExtent.ofRowCount(source.getRowCount()));
           }
         });
     return report.hasContent();

@@ -4,11 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.postgresql.PGConnection;
 
 /** Reruns of loads that were committed below feature level 5, which have no digest per file. */
 final class CompatibilityReruns {
@@ -24,13 +33,18 @@ final class CompatibilityReruns {
     Path renamed = writeRow(directory, "renamed.csv", 3);
     Path between = writeRow(directory, "between.csv", 2);
     Path single = writeRow(directory, "single.csv", 4);
-    Path later = writeRow(directory, "later.csv", 5);
+    Path later = Files.writeString(directory.resolve("later.csv"), "id,at\n5,2027-01-11 00:00\n");
     runLoad(cluster, "timed", first, second).assertSuccess();
-    runLoad(cluster, "timed", single).assertSuccess();
+    assertRefused(runLoad(cluster, "timed", single));
+    runLoad(cluster, "timed", "--load-id=single", single).assertSuccess();
     runLoad(cluster, "untimed", first, second).assertSuccess();
+    cluster.executeSql("CREATE TABLE erased (id int, at timestamp) WITH (time_column = 'at')");
+    runLoad(cluster, "erased", "--load-id=a", second).assertSuccess();
+    runLoad(cluster, "erased", "--load-id=a", "--replace=a", first, between).assertSuccess();
     assertRefused(runLoad(cluster, "timed", first));
     assertStrayRowsRefuseOnlyFewRows(cluster, directory);
     assertOtherOptionsAreRefused(cluster, directory);
+    assertConcurrentPartialRerunIsRefused(cluster);
 
     assertNewWritesAreRefused(cluster);
     CompatibilityLearning.assertNothingIsLearned(cluster);
@@ -63,6 +77,7 @@ final class CompatibilityReruns {
     assertThat(cluster.queryRows("SELECT id FROM timed ORDER BY id"))
         .containsExactly("1", "2", "3", "4", "5");
     assertThat(cluster.queryRows("SELECT id FROM untimed ORDER BY id")).containsExactly("1", "3");
+    assertIncomparableReplacementIsRefused(cluster, directory);
   }
 
   /** The table events of {@code cluster} must have load 0, from a release that kept no origin. */
@@ -82,14 +97,68 @@ final class CompatibilityReruns {
         Files.writeString(
             directory.resolve("pair.csv"), "id,at\n3,2027-03-01 00:00\n4,2027-03-02 00:00\n");
     runLoad(cluster, "zoned", "--time-zone=Asia/Tokyo", first, second).assertSuccess();
-    runLoad(cluster, "zoned", pair).assertSuccess();
+    runLoad(cluster, "zoned", "--null=NA", "--date-order=dmy", pair).assertSuccess();
+    assertRefused(runLoad(cluster, "zoned", first, second));
+    assertRefused(
+        runLoad(cluster, "zoned", "--time-zone=Asia/Tokyo", "--skip-after-header=1", pair));
+    assertThat(cluster.queryRows("SELECT count(*) FROM zoned")).containsExactly("4");
+  }
+
+  /** Each round commits two loads at once, which share one of their inputs. */
+  private static void assertConcurrentPartialRerunIsRefused(TestCluster cluster) throws Exception {
+    for (int round = 0; round < 5; round++) {
+      String table = "raced_" + round;
+      cluster.executeSql("CREATE TABLE " + table + " (id int)");
+      List<Callable<String>> commits = new ArrayList<>();
+      for (String ownRow : List.of("1\n", "2\n")) {
+        Connection connection = cluster.connect();
+        TestCluster.executeSql(connection, "BEGIN");
+        for (String row : List.of("0\n", ownRow)) {
+          connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn(
+                  "COPY " + table + " FROM STDIN (UNIQUE_FILE, UNIQUE_CONTENT, FILE_NAME 'a')",
+                  new StringReader(row));
+        }
+        commits.add(() -> {
+          try (connection) {
+            TestCluster.executeSql(connection, "COMMIT");
+            return "00000";
+          } catch (SQLException failure) {
+            return failure.getSQLState();
+          }
+        });
+      }
+      try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        assertThat(threads.invokeAll(commits))
+            .map(Future::resultNow)
+            .containsExactlyInAnyOrder("00000", "23505");
+      }
+      assertThat(cluster.queryRows("SELECT count(*) FROM " + table)).containsExactly("2");
+    }
+  }
+
+  /** The table erased must have the rows 1 and 2, from two files of the load "a". */
+  private static void assertIncomparableReplacementIsRefused(TestCluster cluster, Path directory)
+      throws Exception {
+    Path first = writeRow(directory, "erased-1.csv", 1);
+    Path corrected = writeRow(directory, "erased-3.csv", 3);
+    cluster.executeSql("DELETE FROM erased WHERE id = 1 WITH PURGE");
     for (CommandResult result :
         List.of(
-            runLoad(cluster, "zoned", first, second),
-            runLoad(cluster, "zoned", "--time-zone=Asia/Tokyo", "--skip-after-header=1", pair))) {
-      assertThat(result.errors()).contains("other options", "23505");
+            runLoad(cluster, "erased", "--load-id=a", "--replace=a", first, corrected),
+            runLoad(
+                cluster,
+                "erased",
+                "--replace-range",
+                "2027-01-08",
+                "2027-01-09",
+                first,
+                corrected))) {
+      assertThat(result.errors()).contains("cannot be compared", "55000");
     }
-    assertThat(cluster.queryRows("SELECT count(*) FROM zoned")).containsExactly("4");
+    assertThat(cluster.queryRows("SELECT id FROM erased")).containsExactly("2");
   }
 
   private static void assertNewWritesAreRefused(TestCluster cluster) {

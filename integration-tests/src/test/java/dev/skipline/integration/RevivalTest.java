@@ -139,7 +139,11 @@ class RevivalTest {
             List.of(Step.EXPIRE, Step.ERASE));
     List<String> columnChanges =
         new ArrayList<>(
-            List.of("ADD added text", "DROP spare", "DROP spare, ADD spare text", "ALTER id TYPE bigint"));
+            List.of(
+                "ADD added text",
+                "DROP spare",
+                "DROP spare, ADD spare text",
+                "ALTER id TYPE bigint"));
     List<Scenario> scenarios = new ArrayList<>();
     for (List<Step> steps : histories) {
       Collections.shuffle(columnChanges, random);
@@ -250,7 +254,11 @@ class RevivalTest {
     Route fileRoute = scenario.route == Route.COMMAND ? Route.COPY : Route.COMMAND;
     Request overwrite =
         new Request(
-            fileRoute, scenario.hasStep(Step.DELETE, Step.ERASE) ? fresh : ORIGINAL, "d", null, true);
+            fileRoute,
+            scenario.hasStep(Step.DELETE, Step.ERASE) ? fresh : ORIGINAL,
+            "d",
+            null,
+            true);
     checkLoad(scenario, overwrite, overwrite.listRows(), softly, SUCCESS);
     cluster.executeSql("TRUNCATE " + scenario.table);
     Request reload = Request.of(scenario.route, ORIGINAL, "e");
@@ -267,7 +275,10 @@ class RevivalTest {
       String... expectedStates)
       throws Exception {
     String description = "seed %d, %s, %s".formatted(SEED, scenario, request);
-    softly.assertThat(sendLoad(scenario.table, request)).as(description).isIn(List.of(expectedStates));
+    softly
+        .assertThat(sendLoad(scenario.table, request))
+        .as(description)
+        .isIn(List.of(expectedStates));
     softly.assertThat(listRows(scenario.table)).as(description).isEqualTo(expectedRows);
   }
 
@@ -356,7 +367,9 @@ class RevivalTest {
   private static String createTable() throws Exception {
     String table = "revival_" + tableCount++;
     cluster.executeSql(
-        "CREATE TABLE " + table + " (id int, day date, note text, spare int) WITH (time_column = 'day')");
+        "CREATE TABLE "
+            + table
+            + " (id int, day date, note text, spare int) WITH (time_column = 'day')");
     return table;
   }
 
@@ -448,7 +461,8 @@ class RevivalTest {
       arguments.add("--replace=" + request.replacedId);
     }
     if (request.isOverwrite) {
-      arguments.addAll(List.of("--replace-range", OLD_DAY.toString(), TODAY.plusDays(1).toString()));
+      arguments.addAll(
+          List.of("--replace-range", OLD_DAY.toString(), TODAY.plusDays(1).toString()));
     }
     for (Input input : request.inputs) {
       arguments.add(writeFile(input).toString());
@@ -466,7 +480,8 @@ class RevivalTest {
   private static CommandResult runCommand(String table, String... arguments) throws IOException {
     return CommandResult.runInProcess(
         new LoadCommand(),
-        Stream.concat(Stream.of("--url=" + cluster.getUrl(), "--table=" + table), Stream.of(arguments))
+        Stream.concat(
+                Stream.of("--url=" + cluster.getUrl(), "--table=" + table), Stream.of(arguments))
             .toArray(String[]::new));
   }
 }

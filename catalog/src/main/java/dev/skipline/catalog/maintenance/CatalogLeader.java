@@ -10,6 +10,7 @@ import dev.skipline.catalog.CatalogProtocol.RestoreRequest;
 import dev.skipline.catalog.CatalogProtocol.SubmitRequest;
 import dev.skipline.catalog.NodeMetrics;
 import dev.skipline.catalog.NodeReport;
+import dev.skipline.catalog.UpgradeRules;
 import dev.skipline.catalog.marker.Announcements;
 import dev.skipline.catalog.marker.HistoryVerifier;
 import dev.skipline.catalog.marker.MarkerWriter;
@@ -143,6 +144,10 @@ public final class CatalogLeader implements AutoCloseable {
           0,
           SqlState.CLUSTER_UNAVAILABLE,
           "all storage nodes that hold the commit markers are down");
+    }
+    if (UpgradeRules.isUncheckedReplacement(term.getState(), request)) {
+      SqlException refusal = UpgradeRules.createReplacementError();
+      return new CommandResult(request.requestId(), 0, 0, refusal.getState(), refusal.getMessage());
     }
     CommandResult result = term.commitRequest(request.requestId(), request.command());
     if (request.command() instanceof CatalogCommand.RegisterNode node && node.nodeId() != null) {

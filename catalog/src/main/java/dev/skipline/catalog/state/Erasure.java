@@ -27,7 +27,8 @@ public record Erasure(
     long cleanLoadVersion,
     long endWriteId,
     List<Integer> unconfirmedNodeIds,
-    @Nullable Long completionMillis, @Nullable Boolean isInLoadRecords) {
+    @Nullable Long completionMillis,
+    @Nullable Boolean isInLoadRecords) {
   /** The feature level of erasures and of the records of brokers. */
   public static final int FEATURE_LEVEL = 5;
 
@@ -50,8 +51,20 @@ public record Erasure(
     return create(id, tableId, tableName, timeMillis, false);
   }
 
-  static Erasure create(long id, long tableId, String tableName, long timeMillis, boolean isInLoadRecords) {
-    return new Erasure(id, tableId, tableName, timeMillis, Phase.PURGING, 0, 0, 0, List.of(), null, isInLoadRecords ? true : null);
+  static Erasure create(
+      long id, long tableId, String tableName, long timeMillis, boolean isInLoadRecords) {
+    return new Erasure(
+        id,
+        tableId,
+        tableName,
+        timeMillis,
+        Phase.PURGING,
+        0,
+        0,
+        0,
+        List.of(),
+        null,
+        isInLoadRecords ? true : null);
   }
 
   /** Whether {@code part}, of this erasure's table, must be rewritten for it. */

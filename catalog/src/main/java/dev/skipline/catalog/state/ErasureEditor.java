@@ -1,11 +1,11 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.storage.part.Table;
 import dev.skipline.catalog.state.Erasure.Phase;
 import dev.skipline.catalog.state.ErasureLog.BrokerRecord;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -75,7 +75,9 @@ final class ErasureEditor {
       erasures.removeFirst();
     }
     String tableName = editor.getTable(tableId).schema().name();
-    erasures.add(Erasure.create(editor.nextId++, tableId, tableName, editor.entry.timeMillis(), isInLoadRecords));
+    erasures.add(
+        Erasure.create(
+            editor.nextId++, tableId, tableName, editor.entry.timeMillis(), isInLoadRecords));
     editor.erasures = editor.erasures.withErasures(erasures);
   }
 
@@ -125,7 +127,8 @@ final class ErasureEditor {
         List.copyOf(nodeIds),
         phase == erasure.phase() || phase != Phase.COMPLETE
             ? erasure.completionMillis()
-            : Long.valueOf(editor.entry.timeMillis()), erasure.isInLoadRecords());
+            : Long.valueOf(editor.entry.timeMillis()),
+        erasure.isInLoadRecords());
   }
 
   void recordBroker(BrokerRecord broker) {

@@ -245,7 +245,9 @@ final class LoadEditor {
           tableName);
     }
     boolean supersedes = previous != null && editor.entry.hasRulesVersion(1);
-    loads = loads.plus(load.loadId(), supersedes ? supersedeLoad(load, requireNonNull(previous)) : load);
+    loads =
+        loads.plus(
+            load.loadId(), supersedes ? supersedeLoad(load, requireNonNull(previous)) : load);
   }
 
   private LoadRecord supersedeLoad(LoadRecord load, LoadRecord previous) {

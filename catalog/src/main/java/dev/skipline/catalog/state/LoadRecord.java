@@ -6,7 +6,6 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
-import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.codec.Tag;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.skipline.core.codec.Tag;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Identifies the inputs of a load, so that another load of one of them is recognized. Each file has
  * an <i>entry</i> of 32 hexadecimal digits: the first 24 of the digest of its decompressed bytes
  * and partition values, which are its <i>key</i>, and the first 8 of the digest that covers its
- * options too. A COPY counts as a file, and so do all rows of the load's INSERT statements together.
+ * options too. A COPY counts as a file, and so do all rows of the load's INSERT statements
+ * together.
  *
  * @param entries the concatenated entries of the load's files that have rows, and then their
  *     alternative entries, which survive a change of the columns or of a directory's spelling
@@ -31,6 +32,7 @@ public record LoadedFiles(String entries, String supersededEntries, @Nullable Co
     @Tag(3)
     PARTIAL
   }
+
   /** The feature level from which commits may have this record. */
   public static final int FEATURE_LEVEL = 5;
 
@@ -86,6 +88,7 @@ public record LoadedFiles(String entries, String supersededEntries, @Nullable Co
     Set<String> superseded =
         new LinkedHashSet<>(splitEntries(previous.supersededEntries + previous.entries));
     splitEntries(entries).forEach(superseded::remove);
-    return new LoadedFiles(entries, String.join("", superseded), files == null ? null : files.coverage);
+    return new LoadedFiles(
+        entries, String.join("", superseded), files == null ? null : files.coverage);
   }
 }

@@ -1,6 +1,5 @@
 package dev.skipline.catalog.state;
 
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -8,7 +7,6 @@ import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.core.type.Timestamps;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
@@ -18,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;

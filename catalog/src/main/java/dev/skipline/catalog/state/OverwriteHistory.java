@@ -1,6 +1,5 @@
 package dev.skipline.catalog.state;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collection;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The range overwrites and deletions that concern one load; see journal/range-overwrite.md. A
@@ -22,8 +22,8 @@ import java.util.stream.Stream;
  *     the load may have returned
  * @param emptiedDays the days in which an overwrite or a DELETE left the load no row
  * @param deletedRowCounts the rows that DELETE has removed from the load, by the ID of their
- *     removal. Removals that no longer exist may have the ID 0. So has an erasure whose
- *     condition has not seen all rows of the load, with the count 0.
+ *     removal. Removals that no longer exist may have the ID 0. So has an erasure whose condition
+ *     has not seen all rows of the load, with the count 0.
  * @param supersedesDeletedRows true if that applied to an earlier load with the same ID; else null
  */
 public record OverwriteHistory(
@@ -31,7 +31,8 @@ public record OverwriteHistory(
     List<Overwrite> removedBy,
     List<Long> reverted,
     List<Integer> emptiedDays,
-    Map<Long, Long> deletedRowCounts, @Nullable Boolean supersedesDeletedRows) {
+    Map<Long, Long> deletedRowCounts,
+    @Nullable Boolean supersedesDeletedRows) {
   static final OverwriteHistory EMPTY =
       new OverwriteHistory(List.of(), List.of(), List.of(), List.of(), Map.of(), null);
 
@@ -56,7 +57,10 @@ public record OverwriteHistory(
     return new OverwriteHistory(
         collectOverwrites(loads, OverwriteHistory::applied),
         collectOverwrites(loads, OverwriteHistory::removedBy),
-        collectOverwrites(loads, OverwriteHistory::reverted), List.of(), Map.of(), null);
+        collectOverwrites(loads, OverwriteHistory::reverted),
+        List.of(),
+        Map.of(),
+        null);
   }
 
   static <T> List<T> collectOverwrites(
@@ -74,7 +78,8 @@ public record OverwriteHistory(
         removedBy,
         reverted,
         emptiedDays,
-        deletedRowCounts, supersedesDeletedRows);
+        deletedRowCounts,
+        supersedesDeletedRows);
   }
 
   OverwriteHistory removeReverted(long firstVersion) {
@@ -83,12 +88,18 @@ public record OverwriteHistory(
         removedBy,
         removeAll(reverted, List.of(firstVersion)),
         emptiedDays,
-        deletedRowCounts, supersedesDeletedRows);
+        deletedRowCounts,
+        supersedesDeletedRows);
   }
 
   OverwriteHistory addReverted(List<Long> firstVersions) {
     return new OverwriteHistory(
-        applied, removedBy, addAll(reverted, firstVersions), emptiedDays, deletedRowCounts, supersedesDeletedRows);
+        applied,
+        removedBy,
+        addAll(reverted, firstVersions),
+        emptiedDays,
+        deletedRowCounts,
+        supersedesDeletedRows);
   }
 
   OverwriteHistory recordRemoval(Overwrite overwrite, List<Integer> days) {
@@ -97,7 +108,8 @@ public record OverwriteHistory(
         addAll(removedBy, List.of(overwrite)),
         reverted,
         addAll(emptiedDays, days),
-        deletedRowCounts, supersedesDeletedRows);
+        deletedRowCounts,
+        supersedesDeletedRows);
   }
 
   OverwriteHistory recordSupersededDeletion() {
@@ -109,7 +121,8 @@ public record OverwriteHistory(
     Map<Long, Long> rowCounts = new TreeMap<>(Map.of(removalId, rowCount));
     deletedRowCounts.forEach(
         (id, count) -> rowCounts.merge(existingRemovalIds.contains(id) ? id : 0, count, Long::sum));
-    return new OverwriteHistory(applied, removedBy, reverted, addAll(emptiedDays, days), rowCounts, supersedesDeletedRows);
+    return new OverwriteHistory(
+        applied, removedBy, reverted, addAll(emptiedDays, days), rowCounts, supersedesDeletedRows);
   }
 
   /**
@@ -128,7 +141,8 @@ public record OverwriteHistory(
         removeAll(removedBy, restored),
         addAll(reverted, restored.stream().map(Overwrite::firstVersion).toList()),
         removeAll(emptiedDays, days),
-        rowCounts, supersedesDeletedRows);
+        rowCounts,
+        supersedesDeletedRows);
   }
 
   private static <T> List<T> addAll(List<T> list, List<T> added) {

@@ -1,20 +1,20 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.storage.part.Table;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.skipline.core.type.Timestamps;
 import static dev.skipline.catalog.state.OverwriteHistory.collectOverwrites;
 
 import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.Timestamps;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

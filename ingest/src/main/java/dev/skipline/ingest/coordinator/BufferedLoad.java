@@ -1,8 +1,8 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.state.LoadedFiles;
-import dev.skipline.catalog.state.LoadRecord;
 import com.google.common.collect.Lists;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
@@ -45,7 +45,7 @@ final class BufferedLoad implements TableLoad {
     LoadRecord original = load.findOriginal();
     // The digest of an INSERT without an entry covers every column that the table had then.
     encodedColumns =
-        original != null && original.getCoverage() == LoadedFiles.Coverage.PARTIAL 
+        original != null && original.getCoverage() == LoadedFiles.Coverage.PARTIAL
             ? schema.columns().stream()
                 .filter(column -> column.id() <= original.lastColumnId())
                 .toList()
@@ -112,8 +112,7 @@ final class BufferedLoad implements TableLoad {
 
   private void uploadInput(InputStream input, QueryContext context) {
     hasInput = true;
-    long sortedRowCount =
-        load.appendEncodedRows(input, encoder.listEncodedColumns(), context);
+    long sortedRowCount = load.appendEncodedRows(input, encoder.listEncodedColumns(), context);
     unsortedRowCount -= Math.min(unsortedRowCount, sortedRowCount);
   }
 

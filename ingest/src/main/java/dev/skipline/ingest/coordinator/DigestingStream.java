@@ -87,7 +87,7 @@ final class DigestingStream extends InputStream {
   }
 
   private String addInterpretation(String rawDigest) {
-    
+
     return hashStrings(List.of(rawDigest, interpretation));
   }
 

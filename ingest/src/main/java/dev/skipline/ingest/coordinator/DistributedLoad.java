@@ -1,13 +1,13 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.UpgradeRules;
-import dev.skipline.catalog.state.LoadedFiles.Coverage;
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.catalog.UpgradeRules;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.LoadedFiles.Coverage;
 import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -244,8 +244,7 @@ final class DistributedLoad implements CopyLoad {
         && fileNames.isEmpty()
         && topology.estimateStreamCount() == 1) {
       legacyClientZones =
-          ContentDigests.listLegacyClientZones(findOriginal(),
-              job.getSchema().columns());
+          ContentDigests.listLegacyClientZones(findOriginal(), job.getSchema().columns());
     }
     InputReport report = new InputReport(inputOptions.fileName());
     Map<String, String> contentOptions = new TreeMap<>(options);
@@ -256,7 +255,7 @@ final class DistributedLoad implements CopyLoad {
     }
     PermittedInput input = new PermittedInput(clientInput, coordinator.inputPermits, context);
     String columnIds = " " + columns.stream().map(Column::id).toList();
-    
+
     DigestingStream content =
         new DigestingStream(
             input,
@@ -427,7 +426,8 @@ final class DistributedLoad implements CopyLoad {
       LoadExchange exchange, boolean needsConfirmation, QueryContext context) {
     LoadTopology.Position stream = topology.stream();
     SortedInput input =
-        describeInput(stream, inputs.getDigests(), List.of(), inputs.getFiles(), !hasHeldRows, false);
+        describeInput(
+            stream, inputs.getDigests(), List.of(), inputs.getFiles(), !hasHeldRows, false);
     List<SortedInput> streams =
         stream.count() == 1
             ? List.of(input)
@@ -447,7 +447,12 @@ final class DistributedLoad implements CopyLoad {
     return gatherShards(
         exchange,
         describeInput(
-            topology.shard(), List.of(digest), inputDigests, listFiles(streams), listsAllRows(streams), needsConfirmation),
+            topology.shard(),
+            List.of(digest),
+            inputDigests,
+            listFiles(streams),
+            listsAllRows(streams),
+            needsConfirmation),
         context);
   }
 

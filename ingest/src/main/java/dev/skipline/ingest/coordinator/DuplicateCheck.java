@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -177,9 +176,7 @@ final class DuplicateCheck {
     LoadRecord load = match.load();
     boolean hasSameRows =
         match.hasSameOptions()
-            || (policy.isPerFile()
-                && !match.dependsOnColumns()
-                && !load.loadId().equals(loadId));
+            || (policy.isPerFile() && !match.dependsOnColumns() && !load.loadId().equals(loadId));
     if (match.isSuperseded() || load.removed()) {
       return hasSameRows || match.mayHaveDeletedRows() ? Status.REMOVED : null;
     }

@@ -1,8 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.LoadDigests;
@@ -15,9 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the files of a new load in the records of committed loads. */
 final class FileMatcher {
@@ -28,8 +24,8 @@ final class FileMatcher {
    * Says that {@code load} was read from {@code file}.
    *
    * @param isSuperseded whether that was an earlier load with the ID of {@code load}
-   * @param dependsOnColumns whether the path of {@code file}, or its inserted values, may fill other
-   *     columns than they did for {@code load}
+   * @param dependsOnColumns whether the path of {@code file}, or its inserted values, may fill
+   *     other columns than they did for {@code load}
    */
   record Match(
       FileDigest file,
@@ -60,16 +56,13 @@ final class FileMatcher {
   /** By its content digest, the files that a load with the same options would have had. */
   private final Map<String, List<FileDigest>> filesByLoadDigest = new HashMap<>();
 
-  
-
   /**
    * @param files the distinct files that have rows
    * @param contentDigests the digests that a load of all inputs may have
    */
-  FileMatcher(
-      List<FileDigest> files, List<String> contentDigests) {
+  FileMatcher(List<FileDigest> files, List<String> contentDigests) {
     this.files = files;
-    
+
     for (FileDigest file : files) {
       file.listKeys().forEach(key -> filesByKey.put(key, file));
       file.columnIdsByEarlierKey().keySet().forEach(key -> filesByEarlierKey.put(key, file));

@@ -69,7 +69,8 @@ final class LoadCommitter {
     try {
       return commitWithRetries(state -> {
         Commit commit =
-            prepareLoad(state, duplicates.checkLoad(state, load), loadParts, replacedLoads, overwrite);
+            prepareLoad(
+                state, duplicates.checkLoad(state, load), loadParts, replacedLoads, overwrite);
         revivals.checkCommit(state, commit);
         return commit;
       });
@@ -125,10 +126,7 @@ final class LoadCommitter {
       List<LoadRecord> reloaded = addMissedOverwrites(state, List.of(original));
       OverwriteRules.checkReload(state, reloaded.getFirst());
       return prepareRemoval(
-              state,
-              List.of(load.loadId()),
-              excludeOverwrittenRows(state, reloaded, parts),
-              false)
+              state, List.of(load.loadId()), excludeOverwrittenRows(state, reloaded, parts), false)
           .withLoad(load);
     }
     // The catalog refuses a replacement whose time bounds overlap an overwritten range.

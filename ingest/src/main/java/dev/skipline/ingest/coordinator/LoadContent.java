@@ -51,7 +51,10 @@ record LoadContent(
   /** Distinct files of a load that add up to its row count are all of its files. */
   private static boolean hasExactlyFiles(LoadRecord load, List<FileDigest> files) {
     LoadedFiles loadedFiles = load.files();
-    if (loadedFiles == null || load.hasOverwrittenRows()) {
+    // The row count of a resent load lacks the ranges that had been overwritten.
+    if (loadedFiles == null
+        || load.getOverwrites().removedBy().stream()
+            .anyMatch(overwrite -> overwrite.firstVersion() < load.loadVersion())) {
       return false;
     }
     Set<String> entries = new HashSet<>(loadedFiles.listEntries());

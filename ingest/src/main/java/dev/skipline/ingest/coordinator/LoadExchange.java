@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.Collections;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCommand;
@@ -19,6 +18,7 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -75,7 +75,9 @@ final class LoadInputs {
             directories.isEmpty()
                 ? null
                 : content.computeEntry(List.of("/" + String.join("/", directories))),
-            normalizedPartition.equals(partition) ? null : content.computeEntry(normalizedPartition));
+            normalizedPartition.equals(partition)
+                ? null
+                : content.computeEntry(normalizedPartition));
     pendingInputs.add(new PendingInput(report, isFile ? file : null));
   }
 

@@ -1,6 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
@@ -135,7 +136,8 @@ final class RevivalCheck {
 
   private void checkDeletedRows(
       List<LoadRecord> loads, Table table, Commit commit, Commit.NewLoad load) {
-    if (loads.stream().noneMatch(other -> other.hasDeletedRows() || other.supersedesDeletedRows())) {
+    if (loads.stream()
+        .noneMatch(other -> other.hasDeletedRows() || other.supersedesDeletedRows())) {
       return;
     }
     // Rows that are present do not return, whatever was deleted from another load of their file.
@@ -154,10 +156,10 @@ final class RevivalCheck {
         continue;
       }
       for (Match match : matcher.get().findMatches(other)) {
-        if (match.mayHaveDeletedRows()
-            && !presentFiles.contains(match.file())) {
+        if (match.mayHaveDeletedRows() && !presentFiles.contains(match.file())) {
           throw createRefusal(
-              other, "which %s would bring back, since that load had it".formatted(match.file().name()));
+              other,
+              "which %s would bring back, since that load had it".formatted(match.file().name()));
         }
       }
       if (isTarget(other, table.schema(), commit, load) && !canCompare(other, load)) {

@@ -186,7 +186,11 @@ public final class WriteProtocol {
    * @param countsBlankRows whether {@code findings} has their count; a node below protocol version
    *     6 sends false
    */
-  public record SortResult(long rowCount, List<RunSummary> runs, DecodeFindings findings, @Tag(Tag.FIRST_HINT) boolean countsBlankRows) {
+  public record SortResult(
+      long rowCount,
+      List<RunSummary> runs,
+      DecodeFindings findings,
+      @Tag(Tag.FIRST_HINT) boolean countsBlankRows) {
     RowExtent computeExtent() {
       return runs.stream()
           .filter(run -> run.projectionId() == Projection.BASE_ID)
@@ -258,11 +262,14 @@ public final class WriteProtocol {
       List<Authorization> authorizations,
       boolean needsConfirmation,
       @Nullable RangeOverwrite overwrite,
-      @Tag(Tag.FIRST_HINT) boolean isBlank, boolean hasAllFiles, boolean countsBlankRows) {
+      @Tag(Tag.FIRST_HINT) boolean isBlank,
+      boolean hasAllFiles,
+      boolean countsBlankRows) {
     /** Returns whether every row is known to be from one of {@code files}. */
     public boolean listsAllRows() {
       return hasAllFiles || files.size() == Math.max(digests.size(), inputDigests.size());
     }
+
     public SortedInput withoutRuns() {
       return new SortedInput(
           writeId,
@@ -275,7 +282,10 @@ public final class WriteProtocol {
           List.of(),
           List.of(),
           needsConfirmation,
-          overwrite, isBlank, false, countsBlankRows);
+          overwrite,
+          isBlank,
+          false,
+          countsBlankRows);
     }
   }
 
@@ -297,8 +307,8 @@ public final class WriteProtocol {
    *     had before the table gained that column
    * @param extent null until its rows are decoded, or if a node of an earlier release sent it
    * @param pathEntry a second entry, which covers its partition directories as they are written, so
-   *     that no change of columns affects it; null if it has none. That of inserted rows covers
-   *     the positions of their values instead of the columns.
+   *     that no change of columns affects it; null if it has none. That of inserted rows covers the
+   *     positions of their values instead of the columns.
    * @param valueEntry a third entry, which covers its partition values in the output format of
    *     their types; null if the directories have that format
    */
@@ -310,7 +320,8 @@ public final class WriteProtocol {
       @Nullable String entry,
       Map<String, Integer> columnIdsByEarlierKey,
       @Nullable RowExtent extent,
-      @Nullable String pathEntry, @Nullable String valueEntry) {
+      @Nullable String pathEntry,
+      @Nullable String valueEntry) {
     public FileDigest {
       columnIdsByEarlierKey = Objects.requireNonNullElse(columnIdsByEarlierKey, Map.of());
     }
@@ -323,7 +334,9 @@ public final class WriteProtocol {
           interpretedDigest,
           entry,
           columnIdsByEarlierKey,
-          newExtent, pathEntry, valueEntry);
+          newExtent,
+          pathEntry,
+          valueEntry);
     }
 
     /** Returns the entry that is the same for every spelling of its partition values. */
@@ -331,7 +344,9 @@ public final class WriteProtocol {
       return valueEntry != null ? valueEntry : entry;
     }
 
-    /** Returns whether a load with {@code storedEntry} has read this input with the same options. */
+    /**
+     * Returns whether a load with {@code storedEntry} has read this input with the same options.
+     */
     public boolean hasEntry(String storedEntry) {
       return storedEntry.equals(entry) || storedEntry.equals(valueEntry);
     }

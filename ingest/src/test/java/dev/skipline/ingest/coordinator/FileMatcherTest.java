@@ -103,6 +103,9 @@ class FileMatcherTest {
         false,
         DigestingStream.hashStrings(List.of(digest)),
         null,
-        Map.of(), null, null, null);
+        Map.of(),
+        null,
+        null,
+        null);
   }
 }

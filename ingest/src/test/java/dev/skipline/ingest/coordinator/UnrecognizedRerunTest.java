@@ -1,22 +1,18 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.core.type.Timestamps;
-import dev.skipline.core.error.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.skipline.catalog.TestCatalog;
-import dev.skipline.catalog.state.Commit;
-import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
-import dev.skipline.catalog.state.UniqueFile;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.Timestamps;
 import dev.skipline.formats.RowExtent;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Reruns of a load at feature level 4, whose digest matches none of their files. */
@@ -44,7 +40,8 @@ class UnrecognizedRerunTest {
     assertThat(isRefused(loaded, createFile("b.csv.xz", "xz", 1, 0), SCHEMA)).isTrue();
     assertThat(isRefused(loaded, createFile("b.csv.gz", "gzip -9", 1, 0), SCHEMA)).isTrue();
     assertThat(
-            isRefused(createFile("a.dat", "gzip", 1, 0), createFile("b.csv", "bytes", 1, 0), SCHEMA))
+            isRefused(
+                createFile("a.dat", "gzip", 1, 0), createFile("b.csv", "bytes", 1, 0), SCHEMA))
         .isTrue();
   }
 

@@ -32,7 +32,10 @@ class InputGathererTest {
             List.of(),
             List.of(),
             needsConfirmation,
-            null, false, false, false);
+            null,
+            false,
+            false,
+            false);
     return new GatherRequest(List.of("load"), index, 2, input, List.of(), 5000L, 0);
   }
 }
