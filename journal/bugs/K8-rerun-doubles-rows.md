@@ -94,3 +94,16 @@ What remains has expected failures in `UnrecognizedRerunTest`:
   Only a comparison of the stored rows could tell; it is not built.
 - **Two concurrent partial runs below level 5.** Each broker checks a state that lacks the other load, so only the state machine sees both. It must decide as members of protocol version 4 do,
   which compare whole digests and have no precondition on the load version. Refusing every load of several files would break a rolling upgrade.
+
+## The remainder, closed by refusing instead of guessing
+
+Guesses cannot cover unbounded options, and the row count, names and exact times all change with them. `OptionVariants` and those tests of `PossibleDuplicates` are deleted. A file is now refused if its main
+day is within two days of a day of such a load, which covers any two time zones, or if the table has no time column. The day with its month exchanged counts too, since the guesses had covered `--date-order`.
+A rerun whose options move its rows further, such as another epoch unit, loads; it repeats no row.
+
+The concurrent runs below level 5 need no new precondition. Write IDs are ordered, so a load without an ID waits until the table's earlier writes have ended, and then checks.
+It compares the least ID of all its streams, or two loads could wait for each other's.
+
+`UnrecognizedRerunTest` asserts the refusals that it had as expected failures. The race moved to `CompatibilityReruns`, on processes, since the catalog alone still accepts both commits.
+
+**Cost.** For two days after an upgrade, and always in a table without a time column, new files need a load ID.

@@ -13,3 +13,11 @@ and stops at the first. During a rolling upgrade, two cases still count as conte
 or an end marker that an old storage node decodes. `BlankInputTest` covers the search, which failed before, and has the repeated header as an expected failure.
 
 **Tests.** `LoadRerunTest.replacementOfBlankLinesInOneColumnIsRefused` and `replacementOfSeparatorRowsIsRefused` failed without the fix.
+
+## The two cases of a rolling upgrade
+
+Both are now refused with 0A000, and the search in `TextSplitter` is deleted. A decoder and each stream state that they have counted blank rows, and below feature level 5 a
+replacement needs all of those statements. A request to the catalog names its sender's protocol version, and the leader refuses the replacement of an older broker while its write is open, so the retry of a committed one gets its result.
+An old broker whose catalog leader is old too runs no new code.
+
+`UpgradeRulesTest` covers the leader. `BlankInputTest` now runs the decoder; its expected failure had used `HEADER` without `DETECT`, under which a repeated header is data, as in PostgreSQL.

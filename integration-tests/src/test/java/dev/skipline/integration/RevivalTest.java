@@ -364,6 +364,42 @@ class RevivalTest {
     assertThat(cluster.queryRows("SELECT spare FROM " + table)).containsExactly("10");
   }
 
+  @Test
+  void copyOfATableKeepsRecognizingItsFiles() throws Exception {
+    String source = createTable();
+    String copy = source + "_copy";
+    assertThat(sendLoad(source, Request.of(Route.COMMAND, ORIGINAL, "a"))).isEqualTo(SUCCESS);
+    cluster.executeSql("DELETE FROM " + source + " WHERE id = 7");
+    cluster.executeSql(
+        "CREATE TABLE %s WITH (time_column = 'day') AS SELECT * FROM %s".formatted(copy, source));
+    cluster.executeSql("DROP TABLE " + source);
+    Request rerun = Request.of(Route.COMMAND, List.of(SECOND), null);
+    assertThat(sendLoad(copy, rerun)).isEqualTo("23505");
+    assertThat(sendLoad(copy, new Request(Route.COPY, ORIGINAL, "b", null, true))).isEqualTo("55000");
+    assertThat(sendLoad(copy, Request.of(Route.COMMAND, OTHER, null))).isEqualTo(SUCCESS);
+
+    cluster.executeSql("PURGE REMOVAL " + findRemovalId(source, "drop_table"));
+    assertThat(sendLoad(copy, rerun)).isEqualTo("23505");
+    Input later = new Input(40, TODAY.plusDays(1), "later");
+    assertThat(sendLoad(copy, Request.of(Route.COMMAND, List.of(later), null))).isEqualTo(SUCCESS);
+    assertThat(listRows(copy)).hasSize(49).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void queryOfTheTableItselfReplacesALoadWithDeletedRows() throws Exception {
+    String table = createTable();
+    assertThat(sendLoad(table, Request.of(Route.COPY, ORIGINAL, "a"))).isEqualTo(SUCCESS);
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    cluster.executeSql(
+        ("SET skipline.distribution = always; SET skipline.load_id = 'b';"
+                + " SET skipline.replace_load_id = 'a'; INSERT INTO %1$s SELECT * FROM %1$s")
+            .formatted(table));
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 17");
+    assertThat(sendLoad(table, new Request(Route.COPY, List.of(SECOND), "c", "b", false)))
+        .isEqualTo("55000");
+    assertThat(listRows(table)).hasSize(18);
+  }
+
   private static String createTable() throws Exception {
     String table = "revival_" + tableCount++;
     cluster.executeSql(

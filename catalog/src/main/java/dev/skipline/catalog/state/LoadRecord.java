@@ -205,6 +205,11 @@ public record LoadRecord(
         : LoadedFiles.Coverage.PARTIAL;
   }
 
+  /** Returns the tables from which its queries may have copied rows. */
+  public List<Long> listSourceTableIds() {
+    return files == null ? List.of() : requireNonNullElse(files.sourceTableIds(), List.of());
+  }
+
   /**
    * Returns this record after an erasure in {@code table}. Its condition sees only present rows, so
    * any other row of this ID counts as deleted.

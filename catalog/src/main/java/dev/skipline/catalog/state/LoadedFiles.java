@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  *     alternative entries, which survive a change of the columns or of a directory's spelling
  * @param supersededEntries those of the other loads that have had its ID
  * @param coverage null below {@link LoadRecord#FEATURE_LEVEL}; see {@link LoadRecord#getCoverage}
+ * @param sourceTableIds the tables that the queries of the load have read; null if there is none,
+ *     or below that feature level
  */
-public record LoadedFiles(String entries, String supersededEntries, @Nullable Coverage coverage) {
+public record LoadedFiles(String entries, String supersededEntries, @Nullable Coverage coverage, @Nullable List<Long> sourceTableIds) {
   /** Which rows of a load come from an input with an entry. */
   public enum Coverage {
     @Tag(1)
@@ -42,8 +44,8 @@ public record LoadedFiles(String entries, String supersededEntries, @Nullable Co
   private static final int KEY_LENGTH = 24;
   private static final int ENTRY_LENGTH = 32;
 
-  public static LoadedFiles of(List<String> entries, @Nullable Coverage coverage) {
-    return new LoadedFiles(String.join("", Iterables.limit(entries, MAX_FILE_COUNT)), "", coverage);
+  public static LoadedFiles of(List<String> entries, @Nullable Coverage coverage, List<Long> sourceTableIds) {
+    return new LoadedFiles(String.join("", Iterables.limit(entries, MAX_FILE_COUNT)), "", coverage, sourceTableIds.isEmpty() ? null : sourceTableIds);
   }
 
   int countEntries() {
@@ -89,6 +91,6 @@ public record LoadedFiles(String entries, String supersededEntries, @Nullable Co
         new LinkedHashSet<>(splitEntries(previous.supersededEntries + previous.entries));
     splitEntries(entries).forEach(superseded::remove);
     return new LoadedFiles(
-        entries, String.join("", superseded), files == null ? null : files.coverage);
+        entries, String.join("", superseded), files == null ? null : files.coverage, files == null ? null : files.sourceTableIds);
   }
 }

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -91,6 +92,11 @@ final class BufferedLoad implements TableLoad {
     }
     isUsable = true;
     return rowCount;
+  }
+
+  @Override
+  public void addSourceTables(Set<Long> tableIds) {
+    load.addSourceTables(tableIds);
   }
 
   private long appendHeldRows(HeldRows rows, List<Column> columns, QueryContext context) {

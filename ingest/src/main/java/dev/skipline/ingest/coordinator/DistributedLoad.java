@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.UpgradeRules;
@@ -92,6 +93,7 @@ final class DistributedLoad implements CopyLoad {
   /** Whether every node that has read rows of another transaction has counted the blank ones. */
   private boolean membersCountBlankRows = true;
 
+  private final Set<Long> sourceTableIds = new TreeSet<>();
   private boolean hasInsertedRows;
   private boolean hasHeldRows;
   private int lastListedColumnId;
@@ -171,6 +173,10 @@ final class DistributedLoad implements CopyLoad {
   void setInsertedRows(InsertedRows rows) {
     hasInsertedRows = true;
     inputs.addInsertedRows(rows);
+  }
+
+  void addSourceTables(Set<Long> tableIds) {
+    sourceTableIds.addAll(tableIds);
   }
 
   /** Returns the latest load with this one's ID, as of the cached state. */
@@ -517,7 +523,7 @@ final class DistributedLoad implements CopyLoad {
             // The legacy digests of equal files in two partitions are equal.
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
             hasInsertedRows,
-            lastListedColumnId);
+            lastListedColumnId, List.copyOf(sourceTableIds));
     DuplicateCheck duplicates =
         new DuplicateCheck(
             duplicatePolicy,

@@ -158,10 +158,7 @@ final class DuplicateCheck {
   }
 
   private List<LoadRecord> listLoads(CatalogState state) {
-    return RevivalCheck.addErasures(
-        state,
-        state.getTable(recovery.tableId()),
-        List.copyOf(state.getLoads(recovery.tableId()).values()));
+    return RevivalCheck.listLoads(state, state.getTable(recovery.tableId()));
   }
 
   private boolean hasOrHadContent(LoadRecord load) {
@@ -255,10 +252,16 @@ final class DuplicateCheck {
       return;
     }
     TableSchema schema = state.getTable(recovery.tableId()).schema();
-    for (LoadRecord load : listLoads(state)) {
-      if (load.loadId().startsWith(idPrefix) && !replacedLoadIds.contains(load.loadId())) {
-        PossibleDuplicates.checkFiles(files, policy.isPerFile(), load, schema);
-      }
+    List<LoadRecord> loads =
+        listLoads(state).stream()
+            .filter(load ->
+                load.loadId().startsWith(idPrefix) && !replacedLoadIds.contains(load.loadId()))
+            .toList();
+    loads.forEach(load -> PossibleDuplicates.checkFiles(files, policy.isPerFile(), load, schema));
+    for (SourceLoads sources :
+        SourceLoads.findSources(
+            state, loads.stream().filter(PossibleDuplicates::refusesOwnFiles).toList())) {
+      PossibleDuplicates.checkCopies(content, sources, schema);
     }
   }
 

@@ -23,13 +23,14 @@ import org.jspecify.annotations.Nullable;
  * @param digests the content digests that a load of the same rows may have
  * @param hasInsertedRows whether one of {@code files} stands for the rows of INSERT statements
  * @param lastListedColumnId the greatest ID in the column list of a COPY; 0 if none has one
+ * @param sourceTableIds the tables that its queries have read, in ascending order
  */
 record LoadContent(
     List<FileDigest> files,
     Coverage coverage,
     List<String> digests,
     boolean hasInsertedRows,
-    int lastListedColumnId) {
+    int lastListedColumnId, List<Long> sourceTableIds) {
 
   /**
    * Returns {@code digests}, and the content digest of {@code load} if it has exactly {@code files}
@@ -69,6 +70,12 @@ record LoadContent(
     return rowCount == load.rowCount();
   }
 
+  /** Returns whether each row is from one of {@link #files}, or was present in the table. */
+  boolean isComparable(long tableId) {
+    return coverage == Coverage.ALL_ROWS
+        || (coverage == Coverage.ALL_FILES && sourceTableIds.equals(List.of(tableId)));
+  }
+
   FileMatcher createMatcher() {
     return new FileMatcher(files, digests);
   }
@@ -84,13 +91,13 @@ record LoadContent(
             .toList();
     if (featureLevel >= LoadRecord.FEATURE_LEVEL) {
       return LoadedFiles.of(
-          entries, files.size() > LoadedFiles.MAX_FILE_COUNT ? Coverage.PARTIAL : coverage);
+          entries, files.size() > LoadedFiles.MAX_FILE_COUNT ? Coverage.PARTIAL : coverage, sourceTableIds);
     }
     // Without a stored coverage, some entries could pass for all.
     return featureLevel < LoadedFiles.FEATURE_LEVEL
             || entries.isEmpty()
             || coverage != Coverage.ALL_ROWS
         ? null
-        : LoadedFiles.of(entries, null);
+        : LoadedFiles.of(entries, null, List.of());
   }
 }

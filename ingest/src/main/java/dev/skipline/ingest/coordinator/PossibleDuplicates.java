@@ -36,10 +36,43 @@ final class PossibleDuplicates {
       if (names.contains(file.name())) {
         throw createRefusal(file, "has the name of a file of", load);
       }
-      if ((!load.removed() || load.hasDeletedRows()) && isNearDays(file, load, schema)) {
+      if (refusesOwnFiles(load) && isNearDays(file, load, schema)) {
         throw createRefusal(file, "may be a file of", load);
       }
     }
+  }
+
+  /** Returns whether a rerun of a file of {@code load} would double or revive rows. */
+  static boolean refusesOwnFiles(LoadRecord load) {
+    return !load.removed() || load.hasDeletedRows();
+  }
+
+  /** Throws UNIQUE_VIOLATION if a query may have copied the rows of a file from another load. */
+  static void checkCopies(LoadContent content, SourceLoads sources, TableSchema schema) {
+    List<FileMatcher.Match> matches = sources.findMatches(content.createMatcher());
+    if (!matches.isEmpty()) {
+      throw createCopyRefusal(
+          matches.getFirst().file(), "has the content of a file of a table that was read by", sources.copies().getLast());
+    }
+    for (LoadRecord copy : sources.isComplete() ? List.<LoadRecord>of() : sources.copies()) {
+      for (FileDigest file : content.files()) {
+        if (isNearDays(file, copy, schema) && !beginsAfter(file, copy, schema)) {
+          throw createCopyRefusal(
+              file, "may be a file of a table that can no longer be compared, and was read by", copy);
+        }
+      }
+    }
+  }
+
+  /** Lets the files that follow a copy of a table load, even on the day of the copy. */
+  private static boolean beginsAfter(FileDigest file, LoadRecord copy, TableSchema schema) {
+    RowExtent extent = file.extent();
+    LoadOrigin origin = copy.origin();
+    Long lastTime = origin == null ? null : origin.lastTime();
+    return extent != null
+        && extent.hasTimes()
+        && lastTime != null
+        && extent.minTime() * LoadOrigin.getTimeUnitMicros(schema) > lastTime;
   }
 
   private static boolean isNearDays(FileDigest file, LoadRecord load, TableSchema schema) {
@@ -82,6 +115,15 @@ final class PossibleDuplicates {
         || (Math.floorDiv(firstTime, Timestamps.MICROS_PER_DAY) - MAX_DAY_SHIFT <= extent.mainDay()
             && extent.mainDay()
                 <= Math.floorDiv(lastTime, Timestamps.MICROS_PER_DAY) + MAX_DAY_SHIFT);
+  }
+
+  private static SqlException createCopyRefusal(FileDigest file, String evidence, LoadRecord copy) {
+    return SqlException.of(
+        SqlState.UNIQUE_VIOLATION,
+        "%s %s the query of load \"%s\"; omit the file, or use a new --load-id or --allow-identical-files if its rows are new",
+        file.name(),
+        evidence,
+        copy.loadId());
   }
 
   private static SqlException createRefusal(FileDigest file, String evidence, LoadRecord load) {

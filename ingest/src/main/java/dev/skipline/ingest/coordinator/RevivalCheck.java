@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -59,27 +61,24 @@ final class RevivalCheck {
         checkRemovedContent(table.schema(), original);
       }
     }
-    boolean isReplacement = !commit.removedLoadIds().isEmpty() || commit.overwrite() != null;
-    if (isReplacement) {
-      checkDeletedRows(addErasures(state, table, List.copyOf(loads.values())), table, commit, load);
-    } else if (original != null) {
-      checkDeletedRows(addErasures(state, table, List.of(original)), table, commit, load);
+    if (original != null || !commit.removedLoadIds().isEmpty() || commit.overwrite() != null) {
+      checkDeletedRows(state, table, commit, load);
     }
   }
 
   /**
-   * Returns {@code loads} as if the erasures from below {@link LoadRecord#FEATURE_LEVEL} were
-   * repeated now, since nothing shows which rows those have seen.
+   * Returns the load records of {@code table} as if its erasures from below {@link
+   * LoadRecord#FEATURE_LEVEL} were repeated now, since nothing shows which rows those have seen.
    */
-  static List<LoadRecord> addErasures(CatalogState state, Table table, List<LoadRecord> loads) {
+  static List<LoadRecord> listLoads(CatalogState state, Table table) {
+    long tableId = table.schema().id();
     long lastErasureId =
         state.erasures().erasures().stream()
-            .filter(erasure ->
-                erasure.tableId() == table.schema().id() && erasure.isInLoadRecords() == null)
+            .filter(erasure -> erasure.tableId() == tableId && erasure.isInLoadRecords() == null)
             .mapToLong(Erasure::id)
             .max()
             .orElse(0);
-    return loads.stream()
+    return state.getLoads(tableId).values().stream()
         .map(load -> load.loadNumber() < lastErasureId ? load.recordErasure(table) : load)
         .toList();
   }
@@ -135,40 +134,56 @@ final class RevivalCheck {
   }
 
   private void checkDeletedRows(
-      List<LoadRecord> loads, Table table, Commit commit, Commit.NewLoad load) {
-    if (loads.stream()
-        .noneMatch(other -> other.hasDeletedRows() || other.supersedesDeletedRows())) {
-      return;
-    }
-    // Rows that are present do not return, whatever was deleted from another load of their file.
-    Set<FileDigest> presentFiles = new HashSet<>();
-    for (LoadRecord other : loads) {
-      if (!other.removed()
-          && !other.hasDeletedRows()
-          && isTarget(other, table.schema(), commit, load)) {
-        matcher.get().findMatches(other).stream()
-            .filter(match -> !match.isSuperseded())
-            .forEach(match -> presentFiles.add(match.file()));
+      CatalogState state, Table table, Commit commit, Commit.NewLoad load) {
+    List<LoadRecord> loads = listLoads(state, table);
+    List<LoadRecord> targets =
+        loads.stream().filter(other -> isTarget(other, table.schema(), commit, load)).toList();
+    boolean isReplacement = !commit.removedLoadIds().isEmpty() || commit.overwrite() != null;
+    List<Match> revivals = new ArrayList<>();
+    for (LoadRecord other : isReplacement ? loads : targets) {
+      if (other.hasDeletedRows() || other.supersedesDeletedRows()) {
+        revivals.addAll(matcher.get().findMatches(other));
       }
     }
-    for (LoadRecord other : loads) {
-      if (!other.hasDeletedRows() && !other.supersedesDeletedRows()) {
-        continue;
-      }
-      for (Match match : matcher.get().findMatches(other)) {
-        if (match.mayHaveDeletedRows() && !presentFiles.contains(match.file())) {
-          throw createRefusal(
-              other,
-              "which %s would bring back, since that load had it".formatted(match.file().name()));
+    revivals.removeIf(match -> !match.mayHaveDeletedRows());
+    List<LoadRecord> unknownLoads =
+        new ArrayList<>(targets.stream().filter(other -> !canCompare(other, commit, load)).toList());
+    for (SourceLoads sources : SourceLoads.findSources(state, targets)) {
+      List<LoadRecord> copies = sources.copies().stream().filter(LoadRecord::hasDeletedRows).toList();
+      for (Match match : sources.findMatches(matcher.get())) {
+        if (match.mayHaveDeletedRows()) {
+          revivals.add(match);
+        } else if (!copies.isEmpty()) {
+          revivals.add(new Match(match.file(), copies.getFirst(), false, false));
         }
       }
-      if (isTarget(other, table.schema(), commit, load) && !canCompare(other, load)) {
-        throw createRefusal(
-            other,
-            "and the new content cannot be compared with it, since one of them is the result of a"
-                + " large query or lacks a digest of each file");
+      if (!sources.isComplete() && content.files().size() > (content.hasInsertedRows() ? 1 : 0)) {
+        unknownLoads.addAll(copies);
       }
     }
+    Set<FileDigest> presentFiles = revivals.isEmpty() ? Set.of() : collectPresentFiles(targets);
+    for (Match match : revivals) {
+      if (!presentFiles.contains(match.file())) {
+        throw createRefusal(
+            match.load(), "which the content of " + match.file().name() + " would bring back");
+      }
+    }
+    if (!unknownLoads.isEmpty()) {
+      throw createRefusal(
+          unknownLoads.getFirst(),
+          "and the new content cannot be compared with it, since one of them is the result of a"
+              + " query or lacks a digest of each file");
+    }
+  }
+
+  /** Rows that are present do not return, whatever was deleted from another load of their file. */
+  private Set<FileDigest> collectPresentFiles(List<LoadRecord> targets) {
+    return targets.stream()
+        .filter(target -> !target.removed() && !target.hasDeletedRows())
+        .flatMap(target -> matcher.get().findMatches(target).stream())
+        .filter(match -> !match.isSuperseded())
+        .map(Match::file)
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether {@code load} takes the ID of {@code other}, or the place of its rows. */
@@ -183,11 +198,16 @@ final class RevivalCheck {
   }
 
   /** Returns whether the lack of a match shows that no deleted row of {@code other} returns. */
-  private boolean canCompare(LoadRecord other, Commit.NewLoad load) {
+  private boolean canCompare(LoadRecord other, Commit commit, Commit.NewLoad load) {
+    boolean isComparable = content.isComparable(commit.tableId());
     if (!other.hasDeletedRows()) {
-      return content.coverage() == Coverage.ALL_ROWS || !other.loadId().equals(load.loadId());
+      return isComparable || !other.supersedesDeletedRows() || !other.loadId().equals(load.loadId());
     }
-    return content.coverage() == Coverage.ALL_ROWS
+    // A query of the table itself sees no deleted row.
+    if (content.sourceTableIds().equals(List.of(commit.tableId())) && content.files().isEmpty()) {
+      return true;
+    }
+    return isComparable
         && switch (other.getCoverage()) {
           case ALL_ROWS -> true;
           case ALL_FILES -> !content.hasInsertedRows();

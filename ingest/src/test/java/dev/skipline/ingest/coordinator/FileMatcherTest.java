@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import dev.skipline.catalog.state.LoadedFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -50,11 +52,11 @@ class FileMatcherTest {
   private static LoadRecord createRecord(List<FileDigest> loadedFiles) {
     return createRecord(
         loadedFiles,
-        LoadOrigin.of(null, null, null, Lists.transform(loadedFiles, FileDigest::name)));
+        LoadOrigin.of(null, null, null, Lists.transform(loadedFiles, FileDigest::name)), null);
   }
 
   /** Returns a load of one row on day 0. */
-  static LoadRecord createRecord(List<FileDigest> loadedFiles, LoadOrigin origin) {
+  static LoadRecord createRecord(List<FileDigest> loadedFiles, LoadOrigin origin, @Nullable LoadedFiles files) {
     String digest = sumDigests(loadedFiles);
     return new LoadRecord(
         "x",
@@ -73,10 +75,7 @@ class FileMatcherTest {
         origin,
         0,
         null,
-        List.of(),
-        Map.of(),
-        null,
-        null);
+        List.of(), Map.of(), files, null);
   }
 
   private static List<String> findNames(List<FileDigest> newFiles, List<FileDigest> loadedFiles) {

@@ -1,5 +1,8 @@
 package dev.skipline.ingest.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import dev.skipline.catalog.state.LoadedFiles;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -55,11 +58,29 @@ class UnrecognizedRerunTest {
     assertThat(isRefused(loaded, later, untimed)).isTrue();
   }
 
+  @Test
+  void loadWithEntriesOfOnlySomeFilesRefusesOthers() {
+    FileDigest file = createFile("a.csv", "bytes", 1, 0);
+    LoadedFiles oneEntry = LoadedFiles.of(List.of(file.digest()), null, List.of());
+    assertThat(isRefused(List.of("b.csv"), oneEntry, file, SCHEMA)).isFalse();
+    assertThat(isRefused(List.of("a.csv", "b.csv"), oneEntry, file, SCHEMA)).isTrue();
+
+    List<FileDigest> files = Collections.nCopies(LoadedFiles.MAX_FILE_COUNT + 1, file);
+    LoadedFiles truncated =
+        new LoadContent(files, LoadedFiles.Coverage.ALL_ROWS, List.of(), false, 0, List.of())
+            .createLoadedFiles(LoadRecord.FEATURE_LEVEL);
+    assertThat(isRefused(List.of(), truncated, file, SCHEMA)).isTrue();
+  }
+
   /** {@code loaded} must have one row with the event time 0. */
   private static boolean isRefused(FileDigest loaded, FileDigest rerun, TableSchema schema) {
+    return isRefused(List.of(loaded.name()), null, rerun, schema);
+  }
+
+  private static boolean isRefused(
+      List<String> loadedNames, @Nullable LoadedFiles files, FileDigest rerun, TableSchema schema) {
     LoadRecord load =
-        FileMatcherTest.createRecord(
-            List.of(loaded), LoadOrigin.of(null, 0L, 0L, List.of(loaded.name())));
+        FileMatcherTest.createRecord(List.of(), LoadOrigin.of(null, 0L, 0L, loadedNames), files);
     return catchThrowable(() -> PossibleDuplicates.checkFiles(List.of(rerun), false, load, schema))
         instanceof SqlException;
   }

@@ -1,5 +1,6 @@
 package dev.skipline.planner.database;
 
+import java.util.Set;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.BatchCursor;
 import java.util.List;
@@ -11,4 +12,7 @@ public interface TableLoad extends CopyLoad {
    * columns are NULL. After a failure the load can only be closed.
    */
   long appendRows(BatchCursor rows, List<Column> columns, QueryContext context);
+
+  /** Records that the load's rows may be copies of rows of {@code tableIds}. */
+  default void addSourceTables(Set<Long> tableIds) {}
 }

@@ -1,0 +1,78 @@
+package dev.skipline.ingest.coordinator;
+
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.Removal;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loads whose rows some INSERT ... SELECT or CREATE TABLE AS may have copied, directly or
+ * through other tables. Such a copy may hold the rows of any of their files.
+ *
+ * @param copies the loads of those statements, which have read the same tables
+ * @param isComplete whether every table is still known, and every one of {@code sources} has an
+ *     entry for each file
+ */
+record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean isComplete) {
+  /** Groups those of {@code loads} that have read tables. */
+  static List<SourceLoads> findSources(CatalogState state, List<LoadRecord> loads) {
+    Map<List<Long>, List<LoadRecord>> copiesByTableIds =
+        loads.stream()
+            .filter(load -> !load.listSourceTableIds().isEmpty())
+            .collect(Collectors.groupingBy(LoadRecord::listSourceTableIds));
+    return copiesByTableIds.values().stream().map(copies -> collectSources(state, copies)).toList();
+  }
+
+  private static SourceLoads collectSources(CatalogState state, List<LoadRecord> copies) {
+    long lastVersion = copies.stream().mapToLong(LoadRecord::loadVersion).max().orElseThrow();
+    Deque<Long> pendingIds = new ArrayDeque<>(copies.getFirst().listSourceTableIds());
+    Set<Long> visitedIds = new HashSet<>(pendingIds);
+    List<LoadRecord> sources = new ArrayList<>();
+    boolean isComplete = true;
+    while (!pendingIds.isEmpty()) {
+      List<LoadRecord> loads = findLoads(state, pendingIds.remove());
+      if (loads == null) {
+        isComplete = false;
+        continue;
+      }
+      for (LoadRecord load : loads) {
+        // The record of an ID has the version of only its latest load.
+        if (load.loadVersion() <= lastVersion || !load.supersededDigests().isEmpty()) {
+          sources.add(load);
+          isComplete &= load.getCoverage() != LoadedFiles.Coverage.PARTIAL;
+          load.listSourceTableIds().stream().filter(visitedIds::add).forEach(pendingIds::add);
+        }
+      }
+    }
+    return new SourceLoads(copies, sources, isComplete);
+  }
+
+  /** Returns the load records of a live or restorable table, or null if it is gone. */
+  private static @Nullable List<LoadRecord> findLoads(CatalogState state, long tableId) {
+    Table table = state.findTable(tableId);
+    if (table != null) {
+      return RevivalCheck.listLoads(state, table);
+    }
+    return state.retained().removals().values().stream()
+        .filter(
+            removal -> removal.kind() == Removal.Kind.DROP_TABLE && removal.schema().id() == tableId)
+        .map(Removal::loads)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the matches of a new load's files in {@link #sources}. */
+  List<FileMatcher.Match> findMatches(FileMatcher matcher) {
+    return sources.stream().flatMap(load -> matcher.findMatches(load).stream()).toList();
+  }
+}

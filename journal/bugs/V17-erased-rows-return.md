@@ -1,0 +1,37 @@
+# V17: erased rows returned while the erasure showed `complete`
+
+**Found by** a model, as a tester, on processes.
+
+**How it showed.** Four routes brought back an erased subscriber: a resend after retention was raised, a replacement through `COPY` of what
+`load` had loaded, an overwrite with the same files, and the replacement of a load from before the upgrade.
+
+**Cause.** Three guards each compared content in their own way, and took "unknown" for "new".
+
+| Guard | Gap |
+|---|---|
+| The catalog's `checkNoRevival` | It saw only replaced loads, and only inputs with a `FILE_NAME` had an entry. |
+| `DuplicateCheck` | It skipped overwrites and replaced loads. |
+| The erasure's mark | It covered lost files, but not expired, overwritten, dropped or replaced rows, which its condition does not see either. |
+
+**Fix.** Every input has an entry, on every route (`LoadContent`), and a record says whether its entries cover all rows (`Coverage`).
+`RevivalCheck` is the one rule. A load that has a known ID, replaces loads or overwrites a range is refused if it shares an input with *any* load that
+had deleted rows, live or not, or if it cannot be compared with one whose place it takes. An erasure marks every load that lacks rows, and an ID remembers that an earlier load of it had deleted rows.
+A file that a replaced load holds whole is exempt, so a deliberate reload can be corrected later.
+
+The broker applies the rule, so it holds before `finalize-upgrade`. For an erasure that marked nothing, it assumes the worst of each older load that lacks rows.
+The catalog keeps its narrow check: old entries replay through it, and it catches an erasure that changed no part between the broker's check and the commit.
+
+| Option | Why not |
+|---|---|
+| Store the predicate and apply it to later loads | It would keep the erased values in the catalog. |
+| Decide in the state machine | No effect before `finalize-upgrade`, and every later release would replay the matching rules. |
+| No marks: refuse whenever an erasure is newer than a load that lacks rows | It refuses the resend of rows that were lost after the erasure, and a backup does not carry the list of erasures. It is the fallback for old erasures. |
+| Refuse an `INSERT` that replaces a file, and the reverse | Such input was never loaded, like a corrected file. A table with one `INSERT` and one `DELETE` could never be overwritten. |
+
+**Wrong guess.** That only replaced loads matter. The seeded test revives a row by replacing a load twice, and by overwriting after `DROP LOAD`.
+
+**Tests.** `RevivalTest.noRetryOrReplacementRevivesRows` has 4 routes and 14 histories; 329 of its assertions failed on 906d618a. `CompatibilityReruns` has the load from before the upgrade.
+Cases: `recovery/reload_after_retention_revives_erased_rows`, `operations/replace_by_copy_revives_erased_rows`, `pipeline/range_overwrite_restores_erased_rows`, `operations/replace_of_pre_upgrade_load_revives_erased_rows`.
+
+**Cost.** 32 bytes per `COPY`. A replacement or overwrite reads the entries of the table's loads with deleted rows (not timed). Deletions are known per load, so a file is refused even if the
+deleted rows were in another file of its load. A load without entries that has deleted rows cannot be replaced in one step.
