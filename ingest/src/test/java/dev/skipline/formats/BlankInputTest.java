@@ -39,7 +39,8 @@ class BlankInputTest {
         decompressed -> decompressed,
         new byte[0],
         InputFixture.createColumns(DataType.TEXT, DataType.TEXT),
-        InputOptions.parse(Map.of("format", "csv", "header", "true", "detect", "true", "null", "NA")),
+        InputOptions.parse(
+            Map.of("format", "csv", "header", "true", "detect", "true", "null", "NA")),
         directory,
         new MemoryBudget("input", 16 << 20, null),
         report,

@@ -375,7 +375,8 @@ class RevivalTest {
     cluster.executeSql("DROP TABLE " + source);
     Request rerun = Request.of(Route.COMMAND, List.of(SECOND), null);
     assertThat(sendLoad(copy, rerun)).isEqualTo("23505");
-    assertThat(sendLoad(copy, new Request(Route.COPY, ORIGINAL, "b", null, true))).isEqualTo("55000");
+    assertThat(sendLoad(copy, new Request(Route.COPY, ORIGINAL, "b", null, true)))
+        .isEqualTo("55000");
     assertThat(sendLoad(copy, Request.of(Route.COMMAND, OTHER, null))).isEqualTo(SUCCESS);
 
     cluster.executeSql("PURGE REMOVAL " + findRemovalId(source, "drop_table"));

@@ -27,6 +27,7 @@ import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlStatement;
 import dev.skipline.sql.TypeName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -89,33 +90,46 @@ public record InsertExecutor(
           columns.subList(0, Math.max(1, processor.checkQuery(binder, parameters).names().size()));
     }
     authorizeLoad(table, columns, false, statement);
-    if (insert.readsRelations()) {
-      recordCopy(binder, parameters);
-    }
-    long rowCount = appendQueryRows(table, listTargets(insert, table), binder, parameters);
+    Set<Long> sourceIds = insert.readsRelations() ? recordCopy(binder, parameters) : Set.of();
+    long rowCount =
+        appendQueryRows(table, listTargets(insert, table), binder, parameters, sourceIds);
     transaction.addInsertTarget(insert.table());
     processor.addLoadTarget(insert.table(), table);
     return "INSERT 0 " + rowCount;
   }
 
-  private void recordCopy(Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+  /** Returns the IDs of the stored tables that the query reads. */
+  private Set<Long> recordCopy(
+      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
     Set<Long> tableIds = processor.collectReadTableIds(binder, parameters);
+    Set<Long> sourceTableIds = new HashSet<>();
     processor.getSnapshot().getTables().values().stream()
         .filter(table -> tableIds.contains(table.schema().id()))
-        .forEach(table -> statement.getDatabase().recordCopy(table, statement.getLoadVersion()));
+        .forEach(table -> {
+          sourceTableIds.add(table.schema().id());
+          statement.getDatabase().recordCopy(table, statement.getLoadVersion());
+        });
+    return sourceTableIds;
   }
 
   private long appendQueryRows(
       TableSchema table,
       List<Column> targets,
       Function<BindContext, BoundQuery> binder,
-      List<Constant> parameters) {
+      List<Constant> parameters,
+      Set<Long> sourceTableIds) {
     QueryProcessor.PlannedQuery query = processor.planQuery(binder, parameters);
-    return appendRows(table, targets.subList(0, query.columns().size()), query::openForLoad);
+    return appendRows(
+        table, targets.subList(0, query.columns().size()), query::openForLoad, sourceTableIds);
   }
 
-  private long appendRows(TableSchema table, List<Column> columns, Supplier<BatchCursor> openRows) {
+  private long appendRows(
+      TableSchema table,
+      List<Column> columns,
+      Supplier<BatchCursor> openRows,
+      Set<Long> sourceTableIds) {
     TableLoad load = transaction.joinLoad(table, columns, statement.getSettings());
+    load.addSourceTables(sourceTableIds);
     try (BatchCursor rows = openRows.get()) {
       long rowCount = load.appendRows(rows, columns, statement.getContext());
       statement.addRows(rowCount);
@@ -160,19 +174,19 @@ public record InsertExecutor(
     Function<BindContext, BoundQuery> rowBinder =
         pass -> AssignmentBinder.bindRows(create.query(), targets, true, pass);
     if (targets.equals(table.columns())) {
-      recordCopy(binder, parameters);
-      return "SELECT " + appendQueryRows(table, targets, rowBinder, parameters);
+      return "SELECT "
+          + appendQueryRows(table, targets, rowBinder, parameters, recordCopy(binder, parameters));
     }
     // The provisional table has shown that the definition is valid, before the query runs.
     database.rollBackStagedChanges(database.getStagedCount() - 1);
-    recordCopy(binder, parameters);
+    Set<Long> sourceIds = recordCopy(binder, parameters);
     try (SpillFile file = processor.getSpillSpace().createFile();
         BatchCursor rows = processor.planQuery(rowBinder, parameters).openCursor()) {
       MeasuredRows measured = new MeasuredRows(rows, targets, file);
       table = stageTable(create, columns, measured::chooseType);
       return table == null
           ? CREATE_TAG
-          : "SELECT " + appendRows(table, table.columns(), measured::openCursor);
+          : "SELECT " + appendRows(table, table.columns(), measured::openCursor, sourceIds);
     }
   }
 

@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * @param sourceTableIds the tables that the queries of the load have read; null if there is none,
  *     or below that feature level
  */
-public record LoadedFiles(String entries, String supersededEntries, @Nullable Coverage coverage, @Nullable List<Long> sourceTableIds) {
+public record LoadedFiles(
+    String entries,
+    String supersededEntries,
+    @Nullable Coverage coverage,
+    @Nullable List<Long> sourceTableIds) {
   /** Which rows of a load come from an input with an entry. */
   public enum Coverage {
     @Tag(1)
@@ -44,8 +48,13 @@ public record LoadedFiles(String entries, String supersededEntries, @Nullable Co
   private static final int KEY_LENGTH = 24;
   private static final int ENTRY_LENGTH = 32;
 
-  public static LoadedFiles of(List<String> entries, @Nullable Coverage coverage, List<Long> sourceTableIds) {
-    return new LoadedFiles(String.join("", Iterables.limit(entries, MAX_FILE_COUNT)), "", coverage, sourceTableIds.isEmpty() ? null : sourceTableIds);
+  public static LoadedFiles of(
+      List<String> entries, @Nullable Coverage coverage, List<Long> sourceTableIds) {
+    return new LoadedFiles(
+        String.join("", Iterables.limit(entries, MAX_FILE_COUNT)),
+        "",
+        coverage,
+        sourceTableIds.isEmpty() ? null : sourceTableIds);
   }
 
   int countEntries() {
@@ -91,6 +100,9 @@ public record LoadedFiles(String entries, String supersededEntries, @Nullable Co
         new LinkedHashSet<>(splitEntries(previous.supersededEntries + previous.entries));
     splitEntries(entries).forEach(superseded::remove);
     return new LoadedFiles(
-        entries, String.join("", superseded), files == null ? null : files.coverage, files == null ? null : files.sourceTableIds);
+        entries,
+        String.join("", superseded),
+        files == null ? null : files.coverage,
+        files == null ? null : files.sourceTableIds);
   }
 }

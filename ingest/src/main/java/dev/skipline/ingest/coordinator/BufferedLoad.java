@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -18,6 +17,7 @@ import dev.skipline.worker.read.HeldRows;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the rows of INSERT statements to a {@link DistributedLoad}, many of them per input. */

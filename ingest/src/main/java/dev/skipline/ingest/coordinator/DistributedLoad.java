@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.UpgradeRules;
@@ -44,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -523,7 +523,8 @@ final class DistributedLoad implements CopyLoad {
             // The legacy digests of equal files in two partitions are equal.
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
             hasInsertedRows,
-            lastListedColumnId, List.copyOf(sourceTableIds));
+            lastListedColumnId,
+            List.copyOf(sourceTableIds));
     DuplicateCheck duplicates =
         new DuplicateCheck(
             duplicatePolicy,

@@ -30,7 +30,8 @@ record LoadContent(
     Coverage coverage,
     List<String> digests,
     boolean hasInsertedRows,
-    int lastListedColumnId, List<Long> sourceTableIds) {
+    int lastListedColumnId,
+    List<Long> sourceTableIds) {
 
   /**
    * Returns {@code digests}, and the content digest of {@code load} if it has exactly {@code files}
@@ -91,7 +92,9 @@ record LoadContent(
             .toList();
     if (featureLevel >= LoadRecord.FEATURE_LEVEL) {
       return LoadedFiles.of(
-          entries, files.size() > LoadedFiles.MAX_FILE_COUNT ? Coverage.PARTIAL : coverage, sourceTableIds);
+          entries,
+          files.size() > LoadedFiles.MAX_FILE_COUNT ? Coverage.PARTIAL : coverage,
+          sourceTableIds);
     }
     // Without a stored coverage, some entries could pass for all.
     return featureLevel < LoadedFiles.FEATURE_LEVEL

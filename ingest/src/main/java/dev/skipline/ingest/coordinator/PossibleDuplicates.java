@@ -52,13 +52,17 @@ final class PossibleDuplicates {
     List<FileMatcher.Match> matches = sources.findMatches(content.createMatcher());
     if (!matches.isEmpty()) {
       throw createCopyRefusal(
-          matches.getFirst().file(), "has the content of a file of a table that was read by", sources.copies().getLast());
+          matches.getFirst().file(),
+          "has the content of a file of a table that was read by",
+          sources.copies().getLast());
     }
     for (LoadRecord copy : sources.isComplete() ? List.<LoadRecord>of() : sources.copies()) {
       for (FileDigest file : content.files()) {
         if (isNearDays(file, copy, schema) && !beginsAfter(file, copy, schema)) {
           throw createCopyRefusal(
-              file, "may be a file of a table that can no longer be compared, and was read by", copy);
+              file,
+              "may be a file of a table that can no longer be compared, and was read by",
+              copy);
         }
       }
     }

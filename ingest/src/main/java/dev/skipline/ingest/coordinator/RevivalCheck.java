@@ -1,7 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -19,11 +17,13 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.coordinator.FileMatcher.Match;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a retry or a replacement from bringing back removed rows. It applies to a load that has a
@@ -147,9 +147,11 @@ final class RevivalCheck {
     }
     revivals.removeIf(match -> !match.mayHaveDeletedRows());
     List<LoadRecord> unknownLoads =
-        new ArrayList<>(targets.stream().filter(other -> !canCompare(other, commit, load)).toList());
+        new ArrayList<>(
+            targets.stream().filter(other -> !canCompare(other, commit, load)).toList());
     for (SourceLoads sources : SourceLoads.findSources(state, targets)) {
-      List<LoadRecord> copies = sources.copies().stream().filter(LoadRecord::hasDeletedRows).toList();
+      List<LoadRecord> copies =
+          sources.copies().stream().filter(LoadRecord::hasDeletedRows).toList();
       for (Match match : sources.findMatches(matcher.get())) {
         if (match.mayHaveDeletedRows()) {
           revivals.add(match);
@@ -201,7 +203,9 @@ final class RevivalCheck {
   private boolean canCompare(LoadRecord other, Commit commit, Commit.NewLoad load) {
     boolean isComparable = content.isComparable(commit.tableId());
     if (!other.hasDeletedRows()) {
-      return isComparable || !other.supersedesDeletedRows() || !other.loadId().equals(load.loadId());
+      return isComparable
+          || !other.supersedesDeletedRows()
+          || !other.loadId().equals(load.loadId());
     }
     // A query of the table itself sees no deleted row.
     if (content.sourceTableIds().equals(List.of(commit.tableId())) && content.files().isEmpty()) {

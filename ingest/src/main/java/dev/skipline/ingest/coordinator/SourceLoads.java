@@ -64,8 +64,8 @@ record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean is
       return RevivalCheck.listLoads(state, table);
     }
     return state.retained().removals().values().stream()
-        .filter(
-            removal -> removal.kind() == Removal.Kind.DROP_TABLE && removal.schema().id() == tableId)
+        .filter(removal ->
+            removal.kind() == Removal.Kind.DROP_TABLE && removal.schema().id() == tableId)
         .map(Removal::loads)
         .findFirst()
         .orElse(null);

@@ -1,17 +1,17 @@
 package dev.skipline.ingest.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import dev.skipline.catalog.state.LoadedFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Recognizes the files of loads that have only one digest for all of them. */
@@ -52,11 +52,13 @@ class FileMatcherTest {
   private static LoadRecord createRecord(List<FileDigest> loadedFiles) {
     return createRecord(
         loadedFiles,
-        LoadOrigin.of(null, null, null, Lists.transform(loadedFiles, FileDigest::name)), null);
+        LoadOrigin.of(null, null, null, Lists.transform(loadedFiles, FileDigest::name)),
+        null);
   }
 
   /** Returns a load of one row on day 0. */
-  static LoadRecord createRecord(List<FileDigest> loadedFiles, LoadOrigin origin, @Nullable LoadedFiles files) {
+  static LoadRecord createRecord(
+      List<FileDigest> loadedFiles, LoadOrigin origin, @Nullable LoadedFiles files) {
     String digest = sumDigests(loadedFiles);
     return new LoadRecord(
         "x",
@@ -75,7 +77,10 @@ class FileMatcherTest {
         origin,
         0,
         null,
-        List.of(), Map.of(), files, null);
+        List.of(),
+        Map.of(),
+        files,
+        null);
   }
 
   private static List<String> findNames(List<FileDigest> newFiles, List<FileDigest> loadedFiles) {

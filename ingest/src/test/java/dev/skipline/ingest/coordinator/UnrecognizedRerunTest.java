@@ -1,21 +1,21 @@
 package dev.skipline.ingest.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import dev.skipline.catalog.state.LoadedFiles;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.formats.RowExtent;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Reruns of a load at feature level 4, whose digest matches none of their files. */

@@ -1,9 +1,9 @@
 package dev.skipline.planner.database;
 
-import java.util.Set;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.BatchCursor;
 import java.util.List;
+import java.util.Set;
 
 /** An open load that also takes the rows of queries. */
 public interface TableLoad extends CopyLoad {
