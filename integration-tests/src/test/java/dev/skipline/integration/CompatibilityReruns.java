@@ -143,7 +143,7 @@ final class CompatibilityReruns {
   private static void assertIncomparableReplacementIsRefused(TestCluster cluster, Path directory)
       throws Exception {
     Path first = writeRow(directory, "erased-1.csv", 1);
-    Path corrected = writeRow(directory, "erased-3.csv", 3);
+    Path corrected = writeRow(directory, "erased-6.csv", 6);
     cluster.executeSql("DELETE FROM erased WHERE id = 1 WITH PURGE");
     for (CommandResult result :
         List.of(
