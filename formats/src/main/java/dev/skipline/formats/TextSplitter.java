@@ -45,9 +45,8 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
       report.requireDecimalPoint();
     }
     reader.skipRecords(header.skippedRecords());
-    TextSplitter splitter = new TextSplitter(header.dialect());
     reader.transferSplits(
-        splitter::scanRecords,
+        new TextSplitter(header.dialect()),
         blocks ->
             new RecordSplit(context, header.dialect(), header.layout(), header.names(), blocks),
         sink);
