@@ -48,6 +48,11 @@ public record LoadedFiles(
   private static final int KEY_LENGTH = 24;
   private static final int ENTRY_LENGTH = 32;
 
+  /** Returns the record of a load from below {@link LoadRecord#FEATURE_LEVEL}. */
+  public static LoadedFiles of(List<String> entries) {
+    return of(entries, null, List.of());
+  }
+
   public static LoadedFiles of(
       List<String> entries, @Nullable Coverage coverage, List<Long> sourceTableIds) {
     return new LoadedFiles(

@@ -101,6 +101,6 @@ record LoadContent(
             || entries.isEmpty()
             || coverage != Coverage.ALL_ROWS
         ? null
-        : LoadedFiles.of(entries, null, List.of());
+        : LoadedFiles.of(entries);
   }
 }

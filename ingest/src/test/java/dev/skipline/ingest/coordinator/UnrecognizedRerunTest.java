@@ -61,7 +61,7 @@ class UnrecognizedRerunTest {
   @Test
   void loadWithEntriesOfOnlySomeFilesRefusesOthers() {
     FileDigest file = createFile("a.csv", "bytes", 1, 0);
-    LoadedFiles oneEntry = LoadedFiles.of(List.of(file.digest()), null, List.of());
+    LoadedFiles oneEntry = LoadedFiles.of(List.of(file.digest()));
     assertThat(isRefused(List.of("b.csv"), oneEntry, file, SCHEMA)).isFalse();
     assertThat(isRefused(List.of("a.csv", "b.csv"), oneEntry, file, SCHEMA)).isTrue();
 
