@@ -14,11 +14,13 @@ import dev.skipline.broker.pgcatalog.ColumnOrigin;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.query.ExplainCommand;
 import dev.skipline.broker.query.QueryProcessor;
+import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.SettingValues;
 import dev.skipline.broker.settings.Settings;
 import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.broker.statement.SharedSnapshot;
 import dev.skipline.broker.statement.StatementDescription;
 import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.broker.transaction.SessionCursors;
@@ -29,6 +31,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.ZoneOffsets;
@@ -37,11 +40,14 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.planner.binder.BoundQuery;
 import dev.skipline.planner.binder.Parameters;
+import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.SessionDatabase;
+import dev.skipline.planner.database.Snapshot;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlStatement;
+import dev.skipline.storage.part.Table;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -49,6 +55,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +82,9 @@ final class SqlSession implements Session {
   private final SessionStatements statements;
   private @Nullable RunningStatement lastStatement;
 
+  /** The greatest load version of the statements before {@link #lastStatement}. */
+  private long earlierLoadVersion;
+
   SqlSession(SessionManager manager, int processId, User loginUser, Settings settings) {
     this.manager = manager;
     this.processId = processId;
@@ -84,7 +94,7 @@ final class SqlSession implements Session {
     cursors = new SessionCursors(control::suspendResults);
     database = manager.database.openSession(control::terminateSession);
     this.transaction = new Transaction(settings, cursors, database);
-    statements = new SessionStatements(this, transaction);
+    statements = new SessionStatements(this, transaction, transaction::chooseSnapshot);
   }
 
   @Override
@@ -178,7 +188,9 @@ final class SqlSession implements Session {
   public StatementResult executeStatement(ParsedStatement parsed, List<Constant> parameters) {
     long parseMillis = control.takeParseMillis();
     activity.beginStatement(parsed.text());
-    recordLoadAttempt(parsed);
+    if (parsed.addsRows()) {
+      recordLoadAttempt();
+    }
     checkRunnable(parsed.statement());
     if (parsed.statement() instanceof SqlStatement.SessionCommand command) {
       return command instanceof SqlStatement.Show show
@@ -189,27 +201,22 @@ final class SqlSession implements Session {
       return cursors.fetchRows(fetch);
     }
     RunningStatement statement = startStatement(parsed.text(), parameters, parseMillis);
-    return statement.runStep(() -> startExecution(parsed.statement(), parameters, statement));
+    return statement.runStep(() -> startExecution(parsed, parameters, statement));
   }
 
   @Override
   public void checkTransactionAccepts(ParsedStatement parsed) {
-    if (transaction.getStatus() == TransactionStatus.FAILED) {
-      recordLoadAttempt(parsed);
-      checkRunnable(parsed.statement());
-    }
+    checkRunnable(parsed.statement());
   }
 
-  private void recordLoadAttempt(ParsedStatement parsed) {
-    if (addsRows(parsed.statement())) {
-      transaction.recordLoadAttempt();
-    }
+  @Override
+  public void recordLoadAttempt() {
+    transaction.recordLoadAttempt();
   }
 
-  private static boolean addsRows(SqlStatement tree) {
-    return tree instanceof SqlStatement.CopyFrom
-        || tree instanceof SqlStatement.Insert
-        || tree instanceof SqlStatement.CreateTableAs;
+  @Override
+  public boolean hasLoadSettings() {
+    return !LoadSettings.of(transaction.getSettings()).values().isEmpty();
   }
 
   private void checkRunnable(SqlStatement tree) {
@@ -254,8 +261,9 @@ final class SqlSession implements Session {
   }
 
   private StatementResult startExecution(
-      SqlStatement tree, List<Constant> parameters, RunningStatement statement) {
-    if (addsRows(tree)
+      ParsedStatement parsed, List<Constant> parameters, RunningStatement statement) {
+    SqlStatement tree = parsed.statement();
+    if (parsed.addsRows()
         || tree instanceof SqlStatement.Definition
         || tree instanceof SqlStatement.Delete) {
       transaction.beginChange();
@@ -388,8 +396,10 @@ final class SqlSession implements Session {
     }
     if (setting.selectsRole() && value != null && !value.equals(setting.getDefaultValue())) {
       Settings settings = transaction.getSettings().withValue(setting, value);
+      // As in PostgreSQL, SET does not fix the transaction's snapshot.
       try (RunningStatement statement =
-          statements.startStatement("SET ROLE", List.of(), 0, settings)) {
+          new SessionStatements(this, transaction, SharedSnapshot::addReference)
+              .startStatement("SET ROLE", List.of(), 0, settings)) {
         statement.logOnlyFailure();
         var _ =
             statement.runStep(() -> {
@@ -403,22 +413,41 @@ final class SqlSession implements Session {
 
   private void dropTemporaryTables() {
     transaction.checkOutsideBlock();
-    if (transaction.hasPendingChange()) {
-      commitTransaction();
+    if (transaction.hasPendingChange() || !listTemporaryTableIds().isEmpty()) {
+      runInternalStep(
+          "DISCARD",
+          context -> {
+            transaction.stageDefinition(context);
+            transaction.stageTemporaryDrops(listTemporaryTableIds(), context);
+          });
     }
-    database.dropTemporaryTables();
+  }
+
+  private List<Long> listTemporaryTableIds() {
+    try (Snapshot snapshot = database.openCachedSnapshot()) {
+      return snapshot.getTables().values().stream()
+          .map(Table::schema)
+          .filter(TableSchema::isTemporary)
+          .map(TableSchema::id)
+          .toList();
+    }
+  }
+
+  /** Runs {@code step} with the timeout and cancellation of a statement. */
+  private void runInternalStep(String text, Consumer<QueryContext> step) {
+    try (RunningStatement statement = startStatement(text, List.of(), 0)) {
+      statement.logOnlyFailure();
+      statement.runStep(() -> {
+        step.accept(statement.getContext());
+        return text;
+      });
+    }
   }
 
   private void createSavepoint(String name) {
     try {
       if (transaction.hasPendingChange()) {
-        try (RunningStatement statement = startStatement("SAVEPOINT", List.of(), 0)) {
-          statement.logOnlyFailure();
-          statement.runStep(() -> {
-            transaction.prepareSavepoint(statement.getContext());
-            return name;
-          });
-        }
+        runInternalStep("SAVEPOINT", transaction::prepareSavepoint);
       }
       transaction.createSavepoint(name);
     } catch (RuntimeException | Error failure) {
@@ -485,6 +514,9 @@ final class SqlSession implements Session {
 
   private RunningStatement startStatement(
       String text, List<Constant> parameters, long parseMillis) {
+    if (lastStatement != null) {
+      earlierLoadVersion = getLastLoadVersion();
+    }
     lastStatement =
         statements.startStatement(text, parameters, parseMillis, transaction.getSettings());
     return lastStatement;
@@ -547,7 +579,7 @@ final class SqlSession implements Session {
   @Override
   public long getLastLoadVersion() {
     if (lastStatement != null) {
-      return lastStatement.getLoadVersion();
+      return Math.max(earlierLoadVersion, lastStatement.getLoadVersion());
     }
     try (RunningStatement statement = startStatement("SHOW", List.of(), 0)) {
       statement.logOnlyFailure();
