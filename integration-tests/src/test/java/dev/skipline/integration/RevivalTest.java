@@ -37,9 +37,11 @@ class RevivalTest {
   private static final long SEED = Long.getLong("revival.seed", 1);
   private static final String SUCCESS = "00000";
   private static final Pattern SQL_STATE = Pattern.compile("SQLSTATE (\\w{5})");
+
   // Every retention in the test is days away from these dates.
   @SuppressWarnings("TimeInStaticInitializer")
   private static final LocalDate TODAY = LocalDate.now(ZoneOffset.UTC);
+
   private static final LocalDate OLD_DAY = TODAY.minusDays(30);
 
   /** Has the row that is deleted. */
@@ -151,7 +153,11 @@ class RevivalTest {
       Collections.shuffle(columnChanges, random);
       for (Route route : Route.values()) {
         Scenario scenario =
-            new Scenario(createTable(), route, steps, columnChanges.get(scenarios.size() % columnChanges.size()));
+            new Scenario(
+                createTable(),
+                route,
+                steps,
+                columnChanges.get(scenarios.size() % columnChanges.size()));
         assertThat(sendLoad(scenario.table, Request.of(route, ORIGINAL, "a"))).isEqualTo(SUCCESS);
         // Retention runs in the background, while other scenarios are checked.
         if (scenario.hasStep(Step.EXPIRE)) {
