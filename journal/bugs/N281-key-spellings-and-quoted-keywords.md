@@ -12,3 +12,4 @@ Found by a model, as a [tester](../sql-fix-review.md).
   `pg_get_keywords()`. Both failed without the fix.
 - **Pairs of spellings** stayed wrong after that fix. [Those that cannot be decided are now refused](../group-key-identity.md#undecided-spellings).
   `pairsOfSpellingsHaveTheSameSubtotalsOrAreRefused` and the new lines of `spellingsReadTheSameKeys` failed without it. The expected failure for `d + 1` and `1 + d` now requires the refusal.
+  Four tests of `SubqueryGroupKeyTest` asserted answers that PostgreSQL 15 does not give, and now require the refusal.

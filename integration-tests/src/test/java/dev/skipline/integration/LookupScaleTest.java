@@ -84,7 +84,15 @@ class LookupScaleTest {
     assumeThat(Files.getFileStore(directory).type()).isNotEqualTo("tmpfs");
     createTable("small", SIZED_DAY_COUNT, LARGE_DAY_ROWS / 10);
     createTable("large", SIZED_DAY_COUNT, LARGE_DAY_ROWS);
-    StorageFaults.evictFiles(directory);
+    // A load that avoided stalled nodes is rebalanced, and a copy brings its file into the cache.
+    StorageFaults.waitUntil(
+        "no file is copied during the eviction",
+        () -> {
+          String sql = "SELECT running_copy_count, copied_bytes FROM system.replication";
+          List<String> before = queryRows(connection, sql);
+          StorageFaults.evictFiles(directory);
+          return before.getFirst().startsWith("0|") && before.equals(queryRows(connection, sql));
+        });
     JsonNode small = explainQuery(HISTORY.formatted("small", 17));
     JsonNode large = explainQuery(HISTORY.formatted("large", 17));
     int maxReadCount = 5 * SIZED_DAY_COUNT;

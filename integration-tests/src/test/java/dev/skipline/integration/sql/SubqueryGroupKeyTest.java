@@ -57,19 +57,18 @@ class SubqueryGroupKeyTest extends SqlTestBase {
         .hasSize(2);
   }
 
+  /** PostgreSQL 15 runs the subquery again, and later releases read the key. */
   @Test
-  void subqueryKeyIsNullInSubtotalsOrRefused() throws SQLException {
+  void refusesAnExpressionOverASubqueryKey() throws SQLException {
     String template =
         "SELECT x, coalesce(%s, 0) FROM (VALUES (1)) v(x) GROUP BY x, ROLLUP (%s) ORDER BY 2";
     for (String key : List.of("(SELECT x + 10)", "(WITH w AS (SELECT 10 n) SELECT n + x FROM w)")) {
-      assertThat(queryRows(template.formatted(key, key))).containsExactly("1|0", "1|11");
+      assertFails(admin, "0A000", template.formatted(key, key));
     }
     assertThat(queryRows(template.formatted("(SELECT x + 10)", "(SELECT x > 0)")))
         .containsExactly("1|11", "1|11");
-    assertThat(queryRows(template.formatted("(SELECT v.x + 10)", "(SELECT x + 10)")))
-        .containsExactly("1|0", "1|11");
-    assertThat(queryRows(template.formatted("(SELECT x + '10')", "(SELECT x + 10)")))
-        .containsExactly("1|0", "1|11");
+    assertFails(admin, "0A000", template.formatted("(SELECT v.x + 10)", "(SELECT x + 10)"));
+    assertFails(admin, "0A000", template.formatted("(SELECT x + '10')", "(SELECT x + 10)"));
     assertFails(
         admin, "0A000", template.formatted("(SELECT x::numeric + 0.5)", "(SELECT x + 0.5)"));
   }
@@ -92,8 +91,8 @@ class SubqueryGroupKeyTest extends SqlTestBase {
   void outputWithValueOfKeyIsNotNullInSubtotals() throws SQLException {
     assertThat(
             queryRows(
-                "SELECT x + (SELECT 1) IS NULL, x + (SELECT 3 - 2) FROM (VALUES (1)) v(x) GROUP BY x, ROLLUP (x + (SELECT 1))"))
-        .containsExactlyInAnyOrder("f|2", "t|2");
+                "SELECT x + (SELECT 1), x + (SELECT 3 - 2) FROM (VALUES (1)) v(x) GROUP BY x, ROLLUP (x + (SELECT 1))"))
+        .containsExactlyInAnyOrder("2|2", "null|2");
   }
 
   @ParameterizedTest
@@ -106,7 +105,6 @@ class SubqueryGroupKeyTest extends SqlTestBase {
         "x + a; x + b; 2",
         "x + a; x + o.a; 1",
         "x IN (SELECT 1); x IN (SELECT 3 - 2); 2",
-        "x + (SELECT g FROM abs(1) g); x + (SELECT g.g AS g FROM abs('1'::int) g); 1",
         "(SELECT x FROM abs(2) g(x)) + (SELECT x); (SELECT v.x FROM abs(2) g(x)) + (SELECT x); 2",
         "CASE WHEN true THEN x END; x; 2",
         "x + 1; CASE WHEN true THEN x + 1 END; 1",
@@ -122,6 +120,14 @@ class SubqueryGroupKeyTest extends SqlTestBase {
         """
             .formatted(key, output);
     assertThat(queryRows(sql)).containsExactly("1|" + valueCount);
+  }
+
+  @Test
+  void refusesASecondOutputThatRepeatsASubqueryKey() {
+    assertFails(
+        admin,
+        "0A000",
+        "SELECT x + (SELECT g FROM abs(1) g), x + (SELECT g.g AS g FROM abs('1'::int) g) FROM (VALUES (1)) v(x) GROUP BY x, ROLLUP (1)");
   }
 
   @Test
@@ -152,14 +158,14 @@ class SubqueryGroupKeyTest extends SqlTestBase {
 
   /** PostgreSQL 15 reads whichever of the two keys comes first in the select list. */
   @Test
-  void expressionReadsTheKeyThatIsWrittenAlike() throws SQLException {
+  void refusesAnExpressionThatIsWrittenLikeTheSecondKey() {
     for (String outputs : List.of("x, %1$s", "%1$s, x")) {
       String sql =
           ("SELECT a FROM (SELECT x + 1 a, %1$s + 1 b, "
                   + outputs
                   + " FROM (VALUES (1)) v(x) GROUP BY x, ROLLUP (%1$s)) q WHERE b IS NULL")
               .formatted("CASE WHEN true THEN x END");
-      assertThat(queryRows(sql)).containsExactly("2");
+      assertFails(admin, "0A000", sql);
     }
   }
 
