@@ -53,6 +53,32 @@ final class CompatibilityAccess {
     }
   }
 
+  /** The broker alone must check names while the catalog is at feature level 5. */
+  static void assertNamesAreCheckedBeforeFinalization(TestCluster cluster) throws Exception {
+    cluster.executeSql(
+        """
+        CREATE USER developer PASSWORD 'developer'; GRANT READ TO developer; GRANT CREATE ON SCHEMA public TO developer;
+        CREATE TABLE feed AS SELECT 1 AS id; CREATE VIEW report AS SELECT 1 AS id
+        """);
+    try (Connection developer =
+            cluster.connect("broker-1", Map.of("user", "developer", "password", "developer"));
+        Connection session = cluster.connect()) {
+      TestCluster.executeSql(developer, "CREATE TEMP TABLE own (id int); CREATE INDEX feed ON own (id)");
+      assertFails(developer, "TRUNCATE feed", "42809");
+      assertFails(developer, "CREATE TABLE \"later.feed\" (id int)", "0A000");
+      for (String prefix : List.of("", "COMMENT ON TABLE feed IS 'staged'; ")) {
+        TestCluster.executeSql(session, "BEGIN; " + prefix + "DROP VIEW report");
+        cluster.executeSql("DROP VIEW report; CREATE VIEW report AS SELECT 2 AS id");
+        assertFails(session, "COMMIT", "40001");
+      }
+    }
+  }
+
+  private static void assertFails(Connection connection, String sql, String expectedSqlState) {
+    assertThatThrownBy(() -> TestCluster.executeSql(connection, sql), "%s", sql)
+        .hasFieldOrPropertyWithValue("SQLState", expectedSqlState);
+  }
+
   /** Users of each earlier kind have the same access before and after the upgrade is finalized. */
   static void assertUpgradeKeepsAccess(TestCluster cluster) throws Exception {
     cluster.executeSql(

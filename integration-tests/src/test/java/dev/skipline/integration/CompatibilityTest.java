@@ -109,6 +109,7 @@ class CompatibilityTest {
       if (protocolVersion >= 5) {
         CompatibilityChanges.assertSchemas(cluster);
         CompatibilityChanges.assertRemovalsAreRestorable(cluster);
+        CompatibilityAccess.assertNamesAreCheckedBeforeFinalization(cluster);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.skipline.broker.query;
 
+import dev.skipline.core.access.Securable;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.CatalogFunctions;
@@ -390,6 +391,11 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   @Override
   public Rights getRights() {
     return statement.getRights();
+  }
+
+  @Override
+  public void checkDefinitionIsCurrent(TableSchema table, Securable object, Rights reader) {
+    new SnapshotAccess(snapshot, statement.getLatestTables()).checkDefinition(table, object, reader);
   }
 
   @Override

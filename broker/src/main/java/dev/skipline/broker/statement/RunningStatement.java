@@ -1,5 +1,7 @@
 package dev.skipline.broker.statement;
 
+import java.util.Map;
+import dev.skipline.storage.part.Table;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.querylog.QueryRecord;
@@ -62,6 +64,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   /** Current even if the snapshot is that of an earlier statement. */
   private @Nullable Rights rights;
 
+  private Map<String, Table> latestTables = Map.of();
   private int featureLevel;
 
   private @Nullable BatchCursor cursor;
@@ -191,6 +194,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       try {
         featureLevel = latest.snapshot.getFeatureLevel();
         rights = resolveRights(latest.snapshot);
+        latestTables = latest.snapshot.getTables();
         snapshot = owner.chooseSnapshot(latest);
       } finally {
         latest.releaseReference();
@@ -249,6 +253,11 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       var _ = getSnapshot();
     }
     return requireNonNull(rights);
+  }
+
+  /** Returns the tables of the state that {@link #getRights} has. Their files are not leased. */
+  public Map<String, Table> getLatestTables() {
+    return latestTables;
   }
 
   /** Returns the role of SET ROLE, or else the session's user. */
@@ -464,6 +473,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       timeout.cancel(false);
     }
     releaseSnapshot();
+    latestTables = Map.of();
     context.getMemory().close();
   }
 

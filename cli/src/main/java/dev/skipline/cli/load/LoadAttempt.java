@@ -241,27 +241,6 @@ final class LoadAttempt {
         .collect(Collectors.joining(",", "{", "}"));
   }
 
-  /**
-   * Keeps a name that is valid SQL, so that letter case and quotes work as in a statement. A
-   * qualified one is quoted whole if a table in the schema public has that name.
-   */
-  static String quoteTable(Connection connection, String table) throws SQLException {
-    String identifier = "(?:[A-Za-z_]\\w*|(?:\"[^\"]+\")+)";
-    if (table.matches("(?:public\\.)?" + identifier)) {
-      return table;
-    }
-    String quoted = connection.unwrap(PGConnection.class).escapeIdentifier(table);
-    if (!table.matches("(?:%1$s\\.){1,2}%1$s".formatted(identifier))) {
-      return quoted;
-    }
-    try (PreparedStatement statement =
-        connection.prepareStatement(
-            "SELECT 1 FROM pg_tables WHERE schemaname = 'public' AND tablename::text = ?")) {
-      statement.setString(1, table);
-      return statement.executeQuery().next() ? "public." + quoted : table;
-    }
-  }
-
   private static String quoteLiteral(PGConnection connection, String text) throws SQLException {
     return "'" + connection.escapeLiteral(text) + "'";
   }

@@ -33,7 +33,7 @@ final class OverwriteClient {
     try (Connection connection = client.connectToBroker(0);
         PreparedStatement statement = connection.prepareStatement(ROW_COUNT_QUERY)) {
       statement.setString(1, loadId);
-      statement.setString(2, LoadAttempt.quoteTable(connection, table));
+      statement.setString(2, LoadTable.quoteName(connection, table));
       ResultSet counts = statement.executeQuery();
       if (counts.next()) {
         return "Overwrote the range: removed %s rows and added %s"

@@ -420,6 +420,52 @@ class NameResolutionTest {
         .containsExactly("6|0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"VAULT.PLAIN", "\"vault\".\"plain\"", "skipline.vault.plain"})
+  void tableOfAnotherUserCapturesNoLoad(String name) throws Exception {
+    executeSql(admin, "CREATE TABLE plain (note text)");
+    Path file = Files.writeString(directory.resolve("rows.csv"), "note\n" + SECRET + "\n");
+    String capturingName = '"' + name.replace("\"", "\"\"") + '"';
+    try (Connection intruder = connectAsIntruder()) {
+      executeSql(intruder, "CREATE TABLE " + capturingName + " (note text)");
+      LoadClient client = new LoadClient(List.of(ConnectionUrl.parse(cluster.getUrl())));
+      LoadRequest request =
+          new LoadRequest(name, "first", List.of(), List.of(LoadRequest.InputFile.of(file)), 1, 0, 1);
+      if (name.contains("\"")) {
+        assertThat(client.loadFiles(request).rowCount()).isOne();
+      } else {
+        assertThatThrownBy(() -> client.loadFiles(request)).hasMessageContaining("Write vault.plain or");
+      }
+      assertThat(queryRows(intruder, "TABLE " + capturingName)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          vault.plain      | ALTER TABLE plain DROP note CASCADE; GRANT SELECT ON plain TO intruder
+          vault.plain      | ALTER TABLE plain DROP note CASCADE; GRANT SELECT ON plain TO intruder; DROP TABLE plain
+          vault.plain      | CREATE SCHEMA vault_old; ALTER TABLE plain SET SCHEMA vault_old; GRANT SELECT ON vault_old.plain TO PUBLIC
+          vault.totals     | ALTER SCHEMA vault RENAME TO vault_old; CREATE SCHEMA vault AUTHORIZATION intruder; REVOKE ALL ON SCHEMA vault_old FROM PUBLIC; GRANT SELECT ON vault_old.totals TO PUBLIC
+          """)
+  void grantOpensNoOlderDefinition(String relation, String concurrentChange) throws Exception {
+    executeSql(
+        admin,
+        """
+        CREATE TABLE plain AS SELECT 1 AS id, 'classified' AS note;
+        CREATE MATERIALIZED VIEW totals AS SELECT note, count(*) FROM plain GROUP BY 1;
+        CREATE TABLE granted AS SELECT 1 AS id, 2 AS other; GRANT SELECT ON granted TO intruder
+        """);
+    try (Connection intruder = connectAsIntruder()) {
+      executeSql(intruder, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      executeSql(admin, "ALTER TABLE granted DROP other; " + concurrentChange);
+      assertThat(queryRows(intruder, "TABLE vault.granted")).containsExactly("1|2");
+      assertFails(intruder, "TABLE " + relation, "40001");
+    }
+  }
+
   @Test
   void temporaryTableBelongsToItsCreator() throws Exception {
     executeSql(

@@ -1,5 +1,7 @@
 package dev.skipline.planner.binder;
 
+import dev.skipline.core.access.Securable;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.access.Rights;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
@@ -23,6 +25,12 @@ public interface BindingEnvironment {
    * Returns the latest rights of the session's role, even in a transaction with an older snapshot.
    */
   Rights getRights();
+
+  /**
+   * Throws if the rights of {@code reader} on {@code object}, which is {@code table} or a
+   * materialized view of it, concern a later definition than the snapshot's.
+   */
+  default void checkDefinitionIsCurrent(TableSchema table, Securable object, Rights reader) {}
 
   /** Notes that the statement reads, through a view, data that its role cannot select. */
   void markRestricted();

@@ -31,12 +31,14 @@ record ReadAuthorizer(BindContext context, Rights reader) {
     }
     Relation bound = RelationBinder.bindRelation(relation, reader, context);
     if (reader.hasPrivilege(object, ObjectPrivilege.SELECT)) {
+      checkTableIsCurrent(relation, object);
       return bound;
     }
     List<Column> definitions = ViewBinder.listColumns(relation, bound);
     if (!reader.hasAnyColumnPrivilege(object, ObjectPrivilege.SELECT, definitions)) {
       throw reader.createDenial(object, ObjectPrivilege.SELECT);
     }
+    checkTableIsCurrent(relation, object);
     List<Relation.NamedColumn> columns = new ArrayList<>();
     for (Relation.NamedColumn column : bound.columns()) {
       Permission permission =
@@ -76,6 +78,14 @@ record ReadAuthorizer(BindContext context, Rights reader) {
     }
     return (context.view != null || !(relation instanceof NamedRelation.Stored))
         && !session.canReadAll(object);
+  }
+
+  private void checkTableIsCurrent(NamedRelation relation, Securable object) {
+    if (relation instanceof NamedRelation.Stored stored) {
+      context.environment.checkDefinitionIsCurrent(stored.table().schema(), object, reader);
+    } else if (relation instanceof NamedRelation.MaterializedView view) {
+      context.environment.checkDefinitionIsCurrent(view.table().schema(), object, reader);
+    }
   }
 
   /** A grant applies to the current text of a view, which may show less than that of a snapshot. */
