@@ -20,6 +20,7 @@ final class LoadTable {
   /** {@code id} is the value of the COPY option TABLE_ID; null until the cluster is upgraded. */
   record Reference(String sqlName, @Nullable String id) {}
 
+  private static final String AMBIGUOUS_NAME_STATE = "42P09";
   private static final String IDENTIFIER = "(?:[A-Za-z_]\\w*|(?:\"[^\"]+\")+)";
   private static final Pattern QUALIFIED_NAME =
       Pattern.compile("(?:%1$s\\.)?(%1$s)\\.(%1$s)".formatted(IDENTIFIER));
@@ -91,7 +92,7 @@ final class LoadTable {
           throw new SQLException(
               "table name %s is ambiguous: another user has given it to a table in schema public. Write %s.%s or public.%s"
                   .formatted(table, Ascii.toLowerCase(qualified.group(1)), Ascii.toLowerCase(qualified.group(2)), quoted),
-              SqlState.AMBIGUOUS_ALIAS.getCode());
+              AMBIGUOUS_NAME_STATE);
         }
         return "public." + quoted;
       }
