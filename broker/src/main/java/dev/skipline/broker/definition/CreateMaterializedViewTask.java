@@ -7,8 +7,10 @@ import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.RollupSemantics;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.engine.aggregate.StoredStates;
 import dev.skipline.planner.binder.RollupBinder;
 import dev.skipline.sql.RelationName;
@@ -47,9 +49,16 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
           SqlState.FEATURE_NOT_SUPPORTED,
           "materialized views must not be temporary or use temporary tables");
     }
-    if (context.processor().getSnapshot().getFeatureLevel() < StoredStates.NUMERIC_FEATURE_LEVEL
-        && ((Projection.Rollup) change.projection())
-            .aggregates().stream().anyMatch(StoredStates::hasNumericState)) {
+    var rollup = (Projection.Rollup) change.projection();
+    int featureLevel = context.processor().getSnapshot().getFeatureLevel();
+    if (featureLevel < SemanticsVersion.CORRECTION_FEATURE_LEVEL
+        && new RollupSemantics(rollup.keys(), rollup.aggregates()).usesCorrectedCall()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an older node computes an expression of this materialized view wrongly, so it needs `skipline admin finalize-upgrade`");
+    }
+    if (featureLevel < StoredStates.NUMERIC_FEATURE_LEVEL
+        && rollup.aggregates().stream().anyMatch(StoredStates::hasNumericState)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "an aggregate of numeric values in a materialized view needs `skipline admin finalize-upgrade`");
@@ -59,6 +68,6 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
     }
     // A column may be renamed before the change commits.
     return new SchemaChange.CreateProjection(
-        table.id(), ((Projection.Rollup) change.projection()).recordSourceColumns(table.columns()));
+        table.id(), rollup.recordSourceColumns(table.columns()));
   }
 }
