@@ -63,7 +63,8 @@ final class CompatibilityAccess {
     try (Connection developer =
             cluster.connect("broker-1", Map.of("user", "developer", "password", "developer"));
         Connection session = cluster.connect()) {
-      TestCluster.executeSql(developer, "CREATE TEMP TABLE own (id int); CREATE INDEX feed ON own (id)");
+      TestCluster.executeSql(
+          developer, "CREATE TEMP TABLE own (id int); CREATE INDEX feed ON own (id)");
       assertFails(developer, "TRUNCATE feed", "42809");
       assertFails(developer, "CREATE TABLE \"later.feed\" (id int)", "0A000");
       for (String prefix : List.of("", "COMMENT ON TABLE feed IS 'staged'; ")) {

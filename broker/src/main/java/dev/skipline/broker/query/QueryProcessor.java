@@ -1,6 +1,5 @@
 package dev.skipline.broker.query;
 
-import dev.skipline.core.access.Securable;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.CatalogFunctions;
@@ -14,6 +13,7 @@ import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.catalog.state.ResolvedNames;
 import dev.skipline.core.access.Rights;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
@@ -395,7 +395,8 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
 
   @Override
   public void checkDefinitionIsCurrent(TableSchema table, Securable object, Rights reader) {
-    new SnapshotAccess(snapshot, statement.getLatestTables()).checkDefinition(table, object, reader);
+    new SnapshotAccess(snapshot, statement.getLatestTables())
+        .checkDefinition(table, object, reader);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.skipline.broker.query;
 
-import dev.skipline.storage.part.Table;
 import com.google.common.collect.Lists;
 import dev.skipline.core.access.Rights;
 import dev.skipline.core.access.Securable;
@@ -10,6 +9,7 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.Snapshot;
+import dev.skipline.storage.part.Table;
 import java.util.Map;
 import java.util.Set;
 

@@ -1,7 +1,5 @@
 package dev.skipline.broker.statement;
 
-import java.util.Map;
-import dev.skipline.storage.part.Table;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.querylog.QueryRecord;
@@ -28,10 +26,12 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
+import dev.skipline.storage.part.Table;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,16 +1,16 @@
 package dev.skipline.cli.load;
 
 import com.google.common.base.Ascii;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import org.postgresql.PGConnection;
 import dev.skipline.core.error.SqlState;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /**
  * The table of a load. All connections and attempts use the first resolution of its name, so a
@@ -91,7 +91,11 @@ final class LoadTable {
         if (result.getBoolean(1)) {
           throw new SQLException(
               "table name %s is ambiguous: another user has given it to a table in schema public. Write %s.%s or public.%s"
-                  .formatted(table, Ascii.toLowerCase(qualified.group(1)), Ascii.toLowerCase(qualified.group(2)), quoted),
+                  .formatted(
+                      table,
+                      Ascii.toLowerCase(qualified.group(1)),
+                      Ascii.toLowerCase(qualified.group(2)),
+                      quoted),
               AMBIGUOUS_NAME_STATE);
         }
         return "public." + quoted;

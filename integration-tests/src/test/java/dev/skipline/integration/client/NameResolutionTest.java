@@ -430,11 +430,13 @@ class NameResolutionTest {
       executeSql(intruder, "CREATE TABLE " + capturingName + " (note text)");
       LoadClient client = new LoadClient(List.of(ConnectionUrl.parse(cluster.getUrl())));
       LoadRequest request =
-          new LoadRequest(name, "first", List.of(), List.of(LoadRequest.InputFile.of(file)), 1, 0, 1);
+          new LoadRequest(
+              name, "first", List.of(), List.of(LoadRequest.InputFile.of(file)), 1, 0, 1);
       if (name.contains("\"")) {
         assertThat(client.loadFiles(request).rowCount()).isOne();
       } else {
-        assertThatThrownBy(() -> client.loadFiles(request)).hasMessageContaining("Write vault.plain or");
+        assertThatThrownBy(() -> client.loadFiles(request))
+            .hasMessageContaining("Write vault.plain or");
       }
       assertThat(queryRows(intruder, "TABLE " + capturingName)).isEmpty();
     }

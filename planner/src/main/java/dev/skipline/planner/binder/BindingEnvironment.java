@@ -1,10 +1,10 @@
 package dev.skipline.planner.binder;
 
-import dev.skipline.core.access.Securable;
-import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.access.Rights;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.plan.Plan;
