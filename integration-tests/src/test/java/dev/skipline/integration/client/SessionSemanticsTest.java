@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Untyped parameters, isolation levels and cursors behave as in PostgreSQL. */
 @Timeout(120)
@@ -177,6 +178,92 @@ class SessionSemanticsTest {
           HAVING EXISTS (SELECT 1 FROM kinds k WHERE k.kind = r.kind) AND value::int > 5
           """;
       assertThat(client.runQuery(sql)).isEqualTo("T D:2 C:SELECT 1 Z:I");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void changesClusterSettingBesideTemporaryTable(String template) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("CREATE TEMP TABLE scratch (id integer)");
+      for (String value : List.of("off", "on")) {
+        client.runQuery(template.formatted("ALTER SYSTEM SET skipline.learning = " + value));
+        assertThat(cluster.queryRows("TABLE system.learning_settings").getFirst())
+            .startsWith(value.equals("on") ? "t" : "f");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (day, time) VALUES ($1, $1) | time | 2027-03-04 05:06:07
+          (day, time) SELECT $1, $1 | time | 2027-03-04 05:06:07
+          (time) SELECT $1 WHERE date '2027-03-04' = $1 | time | 2027-03-04 05:06:07
+          (number, label) VALUES ($1, $1) | label | 007
+          (ratio, amount) VALUES ($1, $1) | amount | 1.23456789
+          """)
+  void repeatedParameterIsStoredUnchanged(String rows, String column, String value)
+      throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery(
+          "CREATE TEMP TABLE stored (day date, time timestamp, number integer, label text, ratio real, amount numeric(12, 8))");
+      client.sendStatement("INSERT INTO stored " + rows, value);
+      assertThat(client.synchronize()).isEqualTo("1 2 C:INSERT 0 1 Z:I");
+      assertThat(client.runQuery("SELECT stored." + column + " FROM stored"))
+          .isEqualTo("T D:" + value + " C:SELECT 1 Z:I");
+      client.sendMessage('P', "", "INSERT INTO stored " + rows, (short) 0);
+      client.sendMessage('D', "S");
+      assertThat(client.synchronize()).isEqualTo("1 E:42P08 Z:I");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          007 | D:7
+          -007 | D:-7
+          '007' | D:007
+          1e3 | D:1000
+          .50 | D:0.50
+          -0 | D:0
+          TRUE | D:true
+          current_user | E:0A000
+          """)
+  void executeConvertsTheValueOfItsArgument(String argument, String expected) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("PREPARE echo (text) AS SELECT $1");
+      assertThat(client.runQuery("EXECUTE echo (" + argument + ")")).contains(expected + " ");
+    }
+  }
+
+  @Test
+  void privilegeOnUnknownOidIsNull() throws Exception {
+    assertThat(cluster.queryRows("SELECT has_table_privilege(987654, 'SELECT') IS NULL"))
+        .containsExactly("t");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO subnets VALUES ($1) | E:22P02
+          SELECT 1 FROM subnets WHERE subnet = $1 | C:SELECT 0
+          SELECT 1 FROM subnets WHERE subnet >>= $1 | C:SELECT 0
+          """)
+  void describedCidrParameterIsNotMasked(String sql, String expected) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("CREATE TEMP TABLE subnets (subnet cidr)");
+      client.sendParse("", sql);
+      client.sendMessage('D', "S");
+      client.sendValues("192.168.1.7/24");
+      assertThat(client.synchronize()).endsWith(expected + " Z:I");
     }
   }
 }
