@@ -15,4 +15,7 @@ a table's OID derives from its name.
 **Tests.** `NameResolutionTest.loadKeepsItsTableAndColumns`, `otherUseOfALoadsNameFailsAfterASwap`, `shardsCommitAfterColumnsHaveChanged` and `loadClientKeepsItsTableAcrossFilesAndAttempts`. The cases are
 `rename_splits_load_across_tables`, `load_split_by_table_rename`, `multi_file_load_fails_on_table_rename` and `sharded_load_fails_on_column_rename`.
 
+**Open.** A shard that starts after a swap loads the new table, and does not meet the earlier shards. All wait for their 30 minutes, and fail without rows. Shards of different tables may share a load ID,
+so the key of their meeting needs the table. `shardsOnBothSidesOfASwapFailAtOnce` is expected to fail.
+
 **Cost.** One more query on each connection that opens before the first has the ID. Before `finalize-upgrade`, each connection resolves the name itself.

@@ -1,5 +1,6 @@
 package dev.skipline.integration.client;
 
+import dev.skipline.integration.ExpectedFailure;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.TestCluster.readRows;
@@ -378,6 +379,30 @@ class NameResolutionTest {
       }
     }
     assertThat(queryRows(admin, "SELECT count(number) FROM first")).containsExactly("2");
+  }
+
+  @Test
+  @ExpectedFailure("V3")
+  void shardsOnBothSidesOfASwapFailAtOnce() throws Exception {
+    executeSql(admin, "CREATE TABLE plain (id int)");
+    try (Connection first = cluster.connect();
+        Connection second = cluster.connect();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Connection> shards = List.of(first, second);
+      for (Connection shard : shards) {
+        executeSql(shard, "BEGIN; SET skipline.load_id = 'first'");
+        int index = shards.indexOf(shard);
+        copyIn(shard, "vault.plain FROM STDIN (SHARD '" + index + "/2')", index + "\n");
+        executeSql(shard, "SET statement_timeout = '3s'");
+        if (index == 0) {
+          executeSql(admin, "ALTER TABLE plain RENAME TO first; CREATE TABLE plain (id int)");
+        }
+      }
+      for (Future<Connection> outcome :
+          threads.invokeAll(Lists.transform(shards, NameResolutionTest::prepareShardCommit))) {
+        assertThatThrownBy(outcome::get).cause().hasFieldOrPropertyWithValue("SQLState", "40001");
+      }
+    }
   }
 
   private static Callable<Connection> prepareShardCommit(Connection shard) {
