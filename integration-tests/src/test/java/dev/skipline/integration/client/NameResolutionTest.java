@@ -1,6 +1,5 @@
 package dev.skipline.integration.client;
 
-import dev.skipline.integration.ExpectedFailure;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.TestCluster.readRows;
@@ -12,6 +11,7 @@ import com.google.common.collect.Lists;
 import dev.skipline.cli.client.ConnectionUrl;
 import dev.skipline.cli.load.LoadClient;
 import dev.skipline.cli.load.LoadRequest;
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
