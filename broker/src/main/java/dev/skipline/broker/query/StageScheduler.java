@@ -26,6 +26,7 @@ import dev.skipline.planner.fragment.FragmentedPlan;
 import dev.skipline.planner.fragment.Fragmenter;
 import dev.skipline.planner.optimizer.OptimizerPolicy;
 import dev.skipline.planner.optimizer.RowEstimates;
+import dev.skipline.planner.optimizer.SecurityBarriers;
 import dev.skipline.planner.optimizer.StagedPlan;
 import dev.skipline.planner.plan.PlanContext;
 import java.util.ArrayList;
@@ -129,6 +130,9 @@ final class StageScheduler {
    * rest.
    */
   ExecutablePlan runStages(Plan bound, PlanContext context, MemoryBudget memory) {
+    if (context.hasSecurityBarrier() && SecurityBarriers.testsHiddenRows(bound)) {
+      query.getRowReadLimit().disableLimit();
+    }
     StagedPlan plan = new StagedPlan(bound, context);
     Map<Integer, MemoryBudget> budgetsByStage = new HashMap<>();
     for (StagedPlan.Stage stage = plan.findNextStage();
