@@ -62,7 +62,7 @@ so copying PostgreSQL's identity rule by rule was given up. `WrittenForms` now d
 
 | Difference | Treatment |
 |---|---|
-| The text of a unit, the scale of a literal, a chain of casts, and a cast where PostgreSQL has a function or operator for the uncast type | Retained, since PostgreSQL's planner keeps it |
+| The text of a unit, the scale of a literal, the type of a time literal, a chain of casts, and a cast where PostgreSQL has a function or operator for the uncast type | Retained, since PostgreSQL's planner keeps it |
 | The order of operands, any other cast of an operand, shorthand such as `BETWEEN`, `IN` lists and `ANY`, and an outer `NOT` where an inner one exists | Two keys of one value that differ so are refused |
 | `i::numeric * n` beside `i * n` | Refused as a key: the values differ in type here, and are equal in PostgreSQL |
 | An expression over a key with a subquery, or over a column whose first key is a folded spelling | Refused: PostgreSQL 15 departs from the spelling |

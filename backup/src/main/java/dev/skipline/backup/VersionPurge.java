@@ -20,12 +20,9 @@ final class VersionPurge {
    */
   static void purgeVersions(ObjectStore store, String lockKey, Set<String> namedPrefixes)
       throws IOException {
-    if (!store.keepsVersions()) {
-      return;
-    }
     try {
-      List<Version> versions = new ArrayList<>(store.listDeletedVersions(""));
-      if (versions.stream().noneMatch(version -> version.key().equals(lockKey))) {
+      List<Version> versions = new ArrayList<>(listVersions(store));
+      if (store.keepsVersions() && versions.stream().noneMatch(version -> version.key().equals(lockKey))) {
         throw new IOException("the listing of versions omits " + lockKey);
       }
       versions.removeIf(version ->
@@ -43,7 +40,25 @@ final class VersionPurge {
     }
   }
 
+  /**
+   * With suspended versioning, a server may keep versions without saying so. One that never had
+   * versions may refuse to list them.
+   */
+  private static List<Version> listVersions(ObjectStore store) throws IOException {
+    try {
+      return store.listDeletedVersions("");
+    } catch (IOException failure) {
+      if (store.keepsVersions()) {
+        throw failure;
+      }
+      return List.of();
+    }
+  }
+
   private static void deleteVersions(ObjectStore store, List<Version> versions) throws IOException {
+    if (versions.isEmpty()) {
+      return;
+    }
     ObjectTasks.runTasks(versions, store::deleteVersion);
     if (!Collections.disjoint(Set.copyOf(versions), store.listDeletedVersions(""))) {
       throw new IOException("a version is listed after its deletion");

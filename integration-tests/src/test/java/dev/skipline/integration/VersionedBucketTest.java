@@ -1,5 +1,7 @@
 package dev.skipline.integration;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.backup.BackupRepository;
@@ -18,8 +20,9 @@ import software.amazon.awssdk.services.s3.model.ObjectVersion;
 class VersionedBucketTest {
   private static final String LOCATION = TestS3Server.BUCKET_URL + "/site";
 
-  @Test
-  void expirationDeletesTheVersionsOfUnnamedFilesOnly() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"Enabled", "Suspended"})
+  void expirationDeletesTheVersionsOfUnnamedFilesOnly(String status) throws Exception {
     try (TestS3Server s3 = new TestS3Server();
         S3Client client = s3.createClient();
         ObjectStore archive =
@@ -40,6 +43,8 @@ class VersionedBucketTest {
         store.deleteObject(key);
       }
 
+      client.putBucketVersioning(request ->
+          request.bucket("bucket").versioningConfiguration(versioning -> versioning.status(status)));
       s3.runSkipline("backup", "expire", LOCATION, "--keep", "1").assertSuccess();
       assertThat(listVersionKeys(client))
           .contains("site/" + namedKey)

@@ -1,5 +1,6 @@
 package dev.skipline.broker.session;
 
+import dev.skipline.core.expression.AggregateCall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,10 +73,29 @@ class EarlierViewTest extends SessionFixture {
   }
 
   @Test
+  void doesNotRepeatACorrectedConversion() {
+    runSql("CREATE TABLE codes (fixed char(4), varying varchar(6))");
+    runSql("COPY codes FROM STDIN", "a,\n,a ");
+    ExpressionFactory factory = new ExpressionFactory(TimeZones.parseName("UTC"), 0);
+    Expression code =
+        factory.createCall(
+            "coalesce",
+            factory.createCast(new ColumnReference(1, DataType.ofChar(4)), DataType.TEXT),
+            factory.createCast(new ColumnReference(2, DataType.ofVarchar(6)), DataType.TEXT));
+    String query = "SELECT count(DISTINCT coalesce(fixed, varying)) FROM codes";
+    AggregateCall count = factory.createAggregate("count", List.of(code), true, Expression.TRUE);
+    database.declareRollup(
+        "codes", Projection.Rollup.create("counts", List.of(), List.of(count), query, "UTC"));
+
+    assertThat(runSql("TABLE counts")).containsExactly("1");
+  }
+
+  @Test
   void refusesASubqueryThatFoldingRemoves() {
     for (String aggregate :
         List.of(
             "count(*) FILTER (WHERE true OR EXISTS (SELECT FROM towers))",
+            "count(*), CASE WHEN false THEN (SELECT 1) END",
             "sum(CASE WHEN false THEN (SELECT max(id) FROM calls) ELSE id END)")) {
       assertFails(
           "CREATE MATERIALIZED VIEW totals AS SELECT tower, %s FROM calls GROUP BY 1"

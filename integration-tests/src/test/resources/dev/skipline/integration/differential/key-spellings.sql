@@ -31,3 +31,4 @@ extract(year FROM d); extract(YEAR FROM d); extract('year' FROM d); extract(year
 i + 10000000000; i::bigint + 10000000000; i + 1::bigint; i + 1; i = 1::bigint; i::bigint = 1; i = 1; i = 1.0; i::numeric = 1
 d < timestamp '2021-01-01'; d::timestamp < timestamp '2021-01-01'; d < '2021-01-01'; d < date '2021-01-01'; date '2021-01-01' > d
 n + 1; n + 1.0; n + 1.00; n::numeric + 1; n::numeric(6, 2); n::numeric; -n; 0 - n; n * -1
+d::timestamptz > '2021-01-01'; d::timestamptz > date '2021-01-01'; d::timestamptz > timestamp '2021-01-01'; d::timestamptz > timestamptz '2021-01-01'; d::timestamp = '2020-01-05'; d::timestamp = date '2020-01-05'

@@ -156,7 +156,7 @@ final class CanonicalSyntax {
   }
 
   /** Reflection ensures that no clause is left out of the comparison. */
-  private static List<@Nullable Object> listComponents(Record tree) {
+  static List<@Nullable Object> listComponents(Record tree) {
     List<@Nullable Object> components = new ArrayList<>();
     for (RecordComponent component : tree.getClass().getRecordComponents()) {
       try {

@@ -1,5 +1,9 @@
 package dev.skipline.planner.binder;
 
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.sql.Node;
+import java.util.Collection;
+import java.util.function.BinaryOperator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -49,6 +53,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between the query of a materialized view and its rollup. */
 public final class RollupBinder {
+  /** Binding adds or rearranges these calls, whatever function the text names. */
+  private static final Set<String> IMPLICIT_FUNCTIONS =
+      Set.of("cast", "rpad", "rtrim", "timezone", "case", "coalesce", "and", "or", "not");
+
   private RollupBinder() {}
 
   /** Returns the change that creates the rollup of {@code view}. */
@@ -69,7 +77,7 @@ public final class RollupBinder {
           "a materialized view must be SELECT keys, aggregates FROM table GROUP BY keys, with no other clause");
     }
     // Folding can remove a subquery from the plan, but the text is bound again by each reader.
-    if (SqlParser.parseViewText(view.queryText()).references().size() > 1
+    if (containsSubquery(view.query())
         || !PlanExpressions.concatenate(
                 project.expressions(), PlanExpressions.listInputs(aggregate.groups()))
             .stream()
@@ -118,6 +126,18 @@ public final class RollupBinder {
     return new SchemaChange.CreateProjection(table.schema().id(), rollup);
   }
 
+  private static boolean containsSubquery(@Nullable Object syntax) {
+    return switch (syntax) {
+      case Node.Subquery _ -> true;
+      case Record tree -> containsSubquery(CanonicalSyntax.listComponents(tree));
+      case Collection<?> items -> {
+        Cancellation.checkCurrent();
+        yield items.stream().anyMatch(RollupBinder::containsSubquery);
+      }
+      case null, default -> false;
+    };
+  }
+
   private static boolean readsTable(Query query, BindingEnvironment environment) {
     FromItem from = query.body() instanceof QueryBody.Select select ? select.from() : null;
     while (from instanceof FromItem.Aliased aliased) {
@@ -145,7 +165,8 @@ public final class RollupBinder {
       String zoneName = findZoneName(table, rollup, context);
       ZoneOffsets zone =
           zoneName == null ? listCandidateZones(rollup).getLast() : TimeZones.parseName(zoneName);
-      return restoreGroups(bindText(table, rollup, context.withZone(zone)), rollup, context);
+      return restoreGroups(bindText(table, rollup, context.withZone(zone)), rollup,
+          (bound, stored) -> restoreFunctions(zoneName == null ? restoreLiterals(bound, stored) : bound, stored), context);
     } catch (SqlException failure) {
       throw describeFailure(rollup, failure);
     }
@@ -226,11 +247,11 @@ public final class RollupBinder {
   }
 
   /**
-   * Gives {@code query} the stored keys and aggregates, if its text now means others because
-   * another release bound it.
+   * Applies {@code restoreInput} to each bound and stored input of the grouping, if the text now
+   * gives another grouping than when an earlier release bound it.
    */
   private static BoundQuery restoreGroups(
-      BoundQuery query, Projection.Rollup rollup, BindContext context) {
+      BoundQuery query, Projection.Rollup rollup, BinaryOperator<Expression> restoreInput, BindContext context) {
     Plan.Aggregate aggregate = getAggregate(query);
     ScanOutput.Groups stored =
         shiftColumnIds(
@@ -249,7 +270,7 @@ public final class RollupBinder {
                 aggregate.input(),
                 PlanExpressions.mapInputs(
                     aggregate.groups(),
-                    input -> restoreInput(input, storedInputs.get(boundInputs.indexOf(input)))),
+                    input -> restoreInput.apply(input, storedInputs.get(boundInputs.indexOf(input)))),
                 aggregate.outputs()),
             project.expressions(),
             project.outputs());
@@ -259,6 +280,9 @@ public final class RollupBinder {
   private static BoundQuery bindText(Table table, Projection.Rollup rollup, BindContext context) {
     var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
     var select = (QueryBody.Select) SqlParser.parseQuery(rollup.definition()).body();
+    if (containsSubquery(select)) {
+      throw SqlErrors.createUnsupportedError("a subquery in a materialized view");
+    }
     Relation source = bindSource(table, rollup, requireNonNull(select.from()), context);
     var scan = (Plan.Scan) source.plan();
     ScanOutput.Groups groups = shiftColumnIds(stored, scan.idOffset());
@@ -316,23 +340,39 @@ public final class RollupBinder {
   }
 
   /**
-   * Returns {@code stored} as far as it has the types of {@code bound}. Where the earlier release
-   * had another form, as for a CASE of several scales, only the timestamps carry over.
+   * Returns {@code bound} with the stored call wherever the same syntax now selects another
+   * function. A difference in conversions or conditionals is a correction, and stays.
    */
-  private static Expression restoreInput(Expression bound, Expression stored) {
-    if (bound.type().equals(stored.type())) {
-      return stored;
+  private static Expression restoreFunctions(Expression bound, Expression stored) {
+    if (!(bound instanceof Call(String function, List<Expression> arguments, DataType type)
+        && stored instanceof Call storedCall)) {
+      return bound;
     }
-    if (bound instanceof Call(String function, List<Expression> arguments, DataType type)
-        && stored instanceof Call storedCall
-        && function.equals(storedCall.function())
-        && arguments.size() == storedCall.arguments().size()) {
+    if (function.equals(storedCall.function()) && arguments.size() == storedCall.arguments().size()) {
       return new Call(
           function,
-          Streams.zip(
-                  arguments.stream(), storedCall.arguments().stream(), RollupBinder::restoreInput)
-              .toList(),
+          Streams.zip(arguments.stream(), storedCall.arguments().stream(), RollupBinder::restoreFunctions).toList(),
           type);
+    }
+    boolean isOtherFunction =
+        type.equals(stored.type())
+            && !IMPLICIT_FUNCTIONS.contains(function)
+            && !IMPLICIT_FUNCTIONS.contains(storedCall.function());
+    return isOtherFunction ? stored : bound;
+  }
+
+  private static Expression eraseLiterals(Expression expression) {
+    return Expressions.rewrite(
+        expression, node -> node instanceof Constant ? new Constant(null, node.type()) : null);
+  }
+
+  /**
+   * Returns {@code bound} with the literals of {@code stored}. If the earlier release gave it other
+   * types, as to a CASE of several scales, only the timestamps carry over.
+   */
+  private static Expression restoreLiterals(Expression bound, Expression stored) {
+    if (eraseLiterals(bound).equals(eraseLiterals(stored))) {
+      return stored;
     }
     List<Expression> boundTimes = listTimeLiterals(bound);
     Iterator<Expression> storedTimes = listTimeLiterals(stored).iterator();

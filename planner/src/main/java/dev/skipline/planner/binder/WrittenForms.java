@@ -87,6 +87,10 @@ final class WrittenForms {
         Matcher fraction = FRACTION.matcher(literal);
         if (index == 0 && UNIT_FUNCTIONS.contains(name)) {
           origin.retained().add(List.of("unit", literal));
+        } else if (isOperator
+            && type.kind().isDateTime()
+            && operands.stream().anyMatch(other -> readsColumn(other) && getType(other).kind() != type.kind())) {
+          origin.retained().add(List.of("literal", type.kind()));
         } else if (isOperator && hasNumeric && !hasFloat && fraction.matches()) {
           origin.retained().add(List.of("scale", fraction.group(1).length()));
         }
