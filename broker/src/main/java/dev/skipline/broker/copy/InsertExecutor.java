@@ -2,6 +2,9 @@ package dev.skipline.broker.copy;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skipline.core.vector.Batch;
+import dev.skipline.sql.QueryBody;
+import java.util.Iterator;
 import dev.skipline.broker.definition.DefinitionExecutor;
 import dev.skipline.broker.definition.TableDefinitions;
 import dev.skipline.broker.query.QueryProcessor;
@@ -92,10 +95,42 @@ public record InsertExecutor(
     if (insert.readsRelations()) {
       recordCopy(binder, parameters);
     }
-    long rowCount = appendQueryRows(table, listTargets(insert, table), binder, parameters);
+    long rowCount =
+        insert.query().body() instanceof QueryBody.Values && !insert.readsRelations()
+            ? appendValues(table, listTargets(insert, table), binder, parameters)
+            : appendQueryRows(table, listTargets(insert, table), binder, parameters);
     transaction.addInsertTarget(insert.table());
     processor.addLoadTarget(insert.table(), table);
     return "INSERT 0 " + rowCount;
+  }
+
+  /**
+   * Checks the first batch before the statement joins its load, which cannot discard an input. A
+   * driver can then roll back a refused row to its savepoint.
+   */
+  private long appendValues(
+      TableSchema table,
+      List<Column> targets,
+      Function<BindContext, BoundQuery> binder,
+      List<Constant> parameters) {
+    QueryProcessor.PlannedQuery query = processor.planQuery(binder, parameters);
+    List<Column> columns = targets.subList(0, query.columns().size());
+    try (BatchCursor rows = query.openCursor()) {
+      Batch first = rows.readBatch();
+      if (first == null) {
+        return appendRows(table, columns, () -> BatchCursor.of(List.of()));
+      }
+      List<Integer> columnIds = columns.stream().map(Column::id).toList();
+      for (Column column : table.columns()) {
+        if (column.rejectsNulls()) {
+          int index = columnIds.indexOf(column.id());
+          table.checkNotNull(column, index < 0 ? null : first.getColumn(index), first.rowCount());
+        }
+      }
+      Iterator<Batch> checked = List.of(first).iterator();
+      BatchCursor allRows = () -> checked.hasNext() ? checked.next() : rows.readBatch();
+      return appendRows(table, columns, () -> allRows);
+    }
   }
 
   private void recordCopy(Function<BindContext, BoundQuery> binder, List<Constant> parameters) {

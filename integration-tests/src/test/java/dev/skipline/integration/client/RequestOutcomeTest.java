@@ -4,6 +4,7 @@ import static dev.skipline.integration.TestCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -75,9 +76,38 @@ class RequestOutcomeTest {
       executeSql(connection, "SET skipline.load_id = 'hour'");
       executeSql(connection, "INSERT INTO outcome_rows VALUES (1)");
       assertSqlState(
-          () -> executeSql(connection, "INSERT INTO outcome_rows VALUES (NULL)"), "23502");
+          () -> executeSql(connection, "INSERT INTO outcome_rows SELECT max(id) FROM outcome_log"),
+          "23502");
       assertSqlState(connection::commit, "25P02");
     }
+  }
+
+  @Test
+  void loadWithIdContinuesAfterRefusedRow() throws Exception {
+    try (Connection connection = openAutosaveConnection()) {
+      executeSql(connection, "SET skipline.load_id = 'hour'");
+      executeSql(connection, "INSERT INTO outcome_rows VALUES (1)");
+      assertSqlState(
+          () -> executeSql(connection, "INSERT INTO outcome_rows VALUES (2), (NULL)"), "23502");
+      executeSql(connection, "INSERT INTO outcome_rows VALUES (3)");
+      connection.commit();
+    }
+    assertThat(cluster.queryRows("SELECT id FROM outcome_rows ORDER BY id"))
+        .containsExactly("1", "3");
+  }
+
+  /** Each load counts toward the limit of a transaction's changes. */
+  @Test
+  @ExpectedFailure("N401")
+  void savepointsOfDriverDoNotSplitLoad() throws Exception {
+    try (Connection connection = openAutosaveConnection()) {
+      executeSql(connection, "INSERT INTO outcome_rows VALUES (1)");
+      executeSql(connection, "INSERT INTO outcome_rows VALUES (2)");
+      connection.commit();
+    }
+    assertThat(
+            cluster.queryRows("SELECT count(*) FROM system.loads WHERE table_name = 'outcome_rows'"))
+        .containsExactly("1");
   }
 
   @Test
