@@ -11,6 +11,7 @@ import com.google.common.collect.Lists;
 import dev.skipline.cli.client.ConnectionUrl;
 import dev.skipline.cli.load.LoadClient;
 import dev.skipline.cli.load.LoadRequest;
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
@@ -380,6 +381,30 @@ class NameResolutionTest {
     assertThat(queryRows(admin, "SELECT count(number) FROM first")).containsExactly("2");
   }
 
+  @Test
+  @ExpectedFailure("V3")
+  void shardsOnBothSidesOfASwapFailAtOnce() throws Exception {
+    executeSql(admin, "CREATE TABLE plain (id int)");
+    try (Connection first = cluster.connect();
+        Connection second = cluster.connect();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Connection> shards = List.of(first, second);
+      for (Connection shard : shards) {
+        executeSql(shard, "BEGIN; SET skipline.load_id = 'first'");
+        int index = shards.indexOf(shard);
+        copyIn(shard, "vault.plain FROM STDIN (SHARD '" + index + "/2')", index + "\n");
+        executeSql(shard, "SET statement_timeout = '3s'");
+        if (index == 0) {
+          executeSql(admin, "ALTER TABLE plain RENAME TO first; CREATE TABLE plain (id int)");
+        }
+      }
+      for (Future<Connection> outcome :
+          threads.invokeAll(Lists.transform(shards, NameResolutionTest::prepareShardCommit))) {
+        assertThatThrownBy(outcome::get).cause().hasFieldOrPropertyWithValue("SQLState", "40001");
+      }
+    }
+  }
+
   private static Callable<Connection> prepareShardCommit(Connection shard) {
     return () -> {
       copyIn(shard, "vault.plain FROM STDIN (AWAIT_SHARDS)", "");
@@ -418,6 +443,54 @@ class NameResolutionTest {
         .loadFiles(new LoadRequest("vault.plain", "first", List.of(), files, 1, 0, 1));
     assertThat(queryRows(admin, "SELECT sum(id), (SELECT count(*) FROM plain) FROM first"))
         .containsExactly("6|0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VAULT.PLAIN", "\"vault\".\"plain\"", "skipline.vault.plain"})
+  void tableOfAnotherUserCapturesNoLoad(String name) throws Exception {
+    executeSql(admin, "CREATE TABLE plain (note text)");
+    Path file = Files.writeString(directory.resolve("rows.csv"), "note\n" + SECRET + "\n");
+    String capturingName = '"' + name.replace("\"", "\"\"") + '"';
+    try (Connection intruder = connectAsIntruder()) {
+      executeSql(intruder, "CREATE TABLE " + capturingName + " (note text)");
+      LoadClient client = new LoadClient(List.of(ConnectionUrl.parse(cluster.getUrl())));
+      LoadRequest request =
+          new LoadRequest(
+              name, "first", List.of(), List.of(LoadRequest.InputFile.of(file)), 1, 0, 1);
+      if (name.contains("\"")) {
+        assertThat(client.loadFiles(request).rowCount()).isOne();
+      } else {
+        assertThatThrownBy(() -> client.loadFiles(request))
+            .hasMessageContaining("Write vault.plain or");
+      }
+      assertThat(queryRows(intruder, "TABLE " + capturingName)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          vault.plain      | ALTER TABLE plain DROP note CASCADE; GRANT SELECT ON plain TO intruder
+          vault.plain      | ALTER TABLE plain DROP note CASCADE; GRANT SELECT ON plain TO intruder; DROP TABLE plain
+          vault.plain      | CREATE SCHEMA vault_old; ALTER TABLE plain SET SCHEMA vault_old; GRANT SELECT ON vault_old.plain TO PUBLIC
+          vault.totals     | ALTER SCHEMA vault RENAME TO vault_old; CREATE SCHEMA vault AUTHORIZATION intruder; REVOKE ALL ON SCHEMA vault_old FROM PUBLIC; GRANT SELECT ON vault_old.totals TO PUBLIC
+          """)
+  void grantOpensNoOlderDefinition(String relation, String concurrentChange) throws Exception {
+    executeSql(
+        admin,
+        """
+        CREATE TABLE plain AS SELECT 1 AS id, 'classified' AS note;
+        CREATE MATERIALIZED VIEW totals AS SELECT note, count(*) FROM plain GROUP BY 1;
+        CREATE TABLE granted AS SELECT 1 AS id, 2 AS other; GRANT SELECT ON granted TO intruder
+        """);
+    try (Connection intruder = connectAsIntruder()) {
+      executeSql(intruder, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      executeSql(admin, "ALTER TABLE granted DROP other; " + concurrentChange);
+      assertThat(queryRows(intruder, "TABLE vault.granted")).containsExactly("1|2");
+      assertFails(intruder, "TABLE " + relation, "40001");
+    }
   }
 
   @Test
