@@ -106,7 +106,8 @@ class RequestOutcomeTest {
       connection.commit();
     }
     assertThat(
-            cluster.queryRows("SELECT count(*) FROM system.loads WHERE table_name = 'outcome_rows'"))
+            cluster.queryRows(
+                "SELECT count(*) FROM system.loads WHERE table_name = 'outcome_rows'"))
         .containsExactly("1");
   }
 
