@@ -26,6 +26,9 @@ final class CommandAdmission {
   /** A member holds the state and, while it writes snapshots, several encoded copies. */
   private static final int HEAP_DIVISOR = 8;
 
+  /** Each commit of a transaction is compared with the earlier ones, which takes quadratic time. */
+  private static final int MAX_UNTRIED_COMMIT_COUNT = 16;
+
   private final Supplier<CatalogState> getState;
   private final BiFunction<String, CatalogCommand, CommandResult> commitToLog;
   private final Duration maxCpuTime;
@@ -74,7 +77,8 @@ final class CommandAdmission {
       }
       try {
         reservation.checkFits(state);
-        if (!changes.isEmpty()) {
+        commits.forEach(commit -> loadRecords.checkDeletion(state, commit));
+        if (!changes.isEmpty() || commits.size() > MAX_UNTRIED_COMMIT_COUNT) {
           CatalogEntry entry = new CatalogEntry(requestId, System.currentTimeMillis(), command);
           CatalogState next = TrialLimits.runTrial(maxCpuTime, () -> state.applyEntry(entry));
           DefinitionLimits.checkGrowth(state, next, changes, maxDefinitionBytes);

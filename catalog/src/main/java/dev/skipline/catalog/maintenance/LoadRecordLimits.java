@@ -32,6 +32,9 @@ final class LoadRecordLimits {
   private static final int NUMBER_BYTES = 8;
   private static final int OVERWRITE_BYTES = 48;
 
+  /** The heap size of an entry of {@link OverwriteHistory#deletedRowCounts}. */
+  private static final int DELETED_COUNT_BYTES = 48;
+
   /** By identity, since a state shares the loads of unchanged tables with its predecessor. */
   private final LoadingCache<Map<String, LoadRecord>, Long> tableSizes =
       CacheBuilder.newBuilder()
@@ -101,6 +104,33 @@ final class LoadRecordLimits {
       }
     }
     return reservation;
+  }
+
+  /**
+   * Throws PROGRAM_LIMIT_EXCEEDED if {@code commit} is one restorable DELETE too many. Each adds a
+   * count to every load that it changes, which a later DELETE merges once the removal has ended.
+   */
+  void checkDeletion(CatalogState state, Commit commit) {
+    Commit.Deletion deletion = commit.deletion();
+    if (deletion == null || !deletion.retainsRows()) {
+      return;
+    }
+    long maxCount = maxTableBytes / DELETED_COUNT_BYTES - deletion.rowCountsByLoad().size();
+    List<Map<Long, Long>> counts =
+        state.getLoads(commit.tableId()).values().stream()
+            .map(load -> load.getOverwrites().deletedRowCounts())
+            .toList();
+    if (counts.stream().mapToLong(Map::size).sum() > maxCount
+        && counts.stream()
+                .flatMap(byRemoval -> byRemoval.keySet().stream())
+                .filter(state.retained().removals()::containsKey)
+                .count()
+            > maxCount) {
+      throw SqlException.of(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the catalog's records of the restorable DELETE statements of a table may take %d MiB; purge some of its removals, or combine the statements",
+          maxTableBytes >> 20);
+    }
   }
 
   private static long estimateBytes(Collection<LoadRecord> loads) {

@@ -57,6 +57,7 @@ final class CommitEditor {
 
   /** Returns the load version that first held the commit's rows. */
   long applyCommit() {
+    TrialLimits.beginCommit(commit);
     editor.openWrites = editor.openWrites.minus(commit.writeId());
     LoadEditor loads = new LoadEditor(editor, commit, table.schema().name());
     Long originalVersion = loads.findOriginalVersion();

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.storage.part.Part;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.lang.management.ManagementFactory;
@@ -22,8 +23,8 @@ public final class TrialLimits {
   /** Bounds the heap that a trial takes before the size of its result can be checked. */
   private static final int MAX_GRANT_COUNT = 1_000_000;
 
-  /** The removal of a large table cannot be divided, and releases each file only once. */
-  private static final long NANOS_PER_RELEASED_FILE = 10_000;
+  /** A large load or the removal of a large table cannot be divided, and takes time per file. */
+  private static final long NANOS_PER_FILE = 10_000;
 
   private static final ScopedValue<TrialLimits> CURRENT = ScopedValue.newInstance();
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -73,9 +74,19 @@ public final class TrialLimits {
     }
   }
 
+  /** Like {@link #checkTime}, and allows for the files that {@code commit} adds. */
+  static void beginCommit(Commit commit) {
+    if (CURRENT.isBound()) {
+      checkTime();
+      for (Part part : commit.addedParts()) {
+        CURRENT.get().maxCpuNanos += NANOS_PER_FILE * (part.segments().size() + 1);
+      }
+    }
+  }
+
   static void recordReleasedFiles(int fileCount) {
     if (CURRENT.isBound()) {
-      CURRENT.get().maxCpuNanos += NANOS_PER_RELEASED_FILE * fileCount;
+      CURRENT.get().maxCpuNanos += NANOS_PER_FILE * fileCount;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.skipline.catalog.maintenance;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.catalog.TestCatalog;
@@ -59,6 +61,37 @@ class CommandAdmissionTest {
   }
 
   @Test
+  void refusesSlowTransactionOfManyLoads() throws Exception {
+    List<CatalogCommand> steps = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      steps.add(createCommit("calls").withLoad("load_" + index, "digest_" + index));
+    }
+    CatalogCommand command = new CatalogCommand.CommitTransaction(steps);
+    assertThat(createAdmission(Duration.ofNanos(-1)).commitRequest("slow", command).errorMessage())
+        .contains("CPU time");
+    submitCommand(command).getValueOrThrow();
+  }
+
+  @Test
+  void refusesDeletionsUntilTheirRemovalsEnd() throws Exception {
+    Map<Long, Long> rowCountsByLoad = new HashMap<>();
+    for (int index = 0; index < 200; index++) {
+      Commit commit = createCommit("calls").withLoad("load_" + index, "digest_" + index);
+      submitCommand(commit).getValueOrThrow();
+      rowCountsByLoad.put(commit.writeId(), 0L);
+    }
+    Commit.Deletion deletion = new Commit.Deletion(rowCountsByLoad, true);
+    // 81 removals of 200 loads with 48 bytes each fit 768 KiB.
+    for (int index = 0; index < 81; index++) {
+      submitCommand(createCommit("calls").withDeletion(deletion)).getValueOrThrow();
+    }
+    assertThat(submitCommand(createCommit("calls").withDeletion(deletion)).errorState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    changeSchema(new SchemaChange.PurgeRemoval(state.retained().removals().firstKey()));
+    submitCommand(createCommit("calls").withDeletion(deletion)).getValueOrThrow();
+  }
+
+  @Test
   void refusesGrantByTheSizeOfItsEffect() throws Exception {
     List<String> roles = IntStream.range(0, 700).mapToObj(index -> "role_" + index).toList();
     for (String role : roles) {
@@ -107,11 +140,14 @@ class CommandAdmissionTest {
 
   /** Commits a load with 100 KiB of file entries. */
   private CommandResult commitLoad(String tableName, String loadId) throws InterruptedException {
+    return submitCommand(
+        createCommit(tableName).withLoad(TestCatalog.createLoad(loadId, loadId, 3200)));
+  }
+
+  private Commit createCommit(String tableName) throws InterruptedException {
     TableSchema table = state.tables().get(tableName).schema();
     long writeId = submitCommand(new CatalogCommand.BeginWrite(table.id())).getValueOrThrow();
-    return submitCommand(
-        Commit.of(writeId, table, List.of(), List.of())
-            .withLoad(TestCatalog.createLoad(loadId, loadId, 3200)));
+    return Commit.of(writeId, table, List.of(), List.of());
   }
 
   private SchemaChange createGrant(List<String> roles, int columnCount) {
