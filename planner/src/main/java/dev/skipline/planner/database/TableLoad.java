@@ -3,6 +3,7 @@ package dev.skipline.planner.database;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.BatchCursor;
 import java.util.List;
+import java.util.Set;
 
 /** An open load that also takes the rows of queries. */
 public interface TableLoad extends CopyLoad {
@@ -11,4 +12,7 @@ public interface TableLoad extends CopyLoad {
    * columns are NULL. After a failure the load can only be closed.
    */
   long appendRows(BatchCursor rows, List<Column> columns, QueryContext context);
+
+  /** Records that the load's rows may be copies of rows of {@code tableIds}. */
+  default void addSourceTables(Set<Long> tableIds) {}
 }
