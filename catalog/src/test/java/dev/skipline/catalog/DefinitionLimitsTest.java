@@ -1,5 +1,6 @@
 package dev.skipline.catalog;
 
+import dev.skipline.catalog.state.LoadRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +75,29 @@ class DefinitionLimitsTest {
     }
     assertThat(catalog.getState().retained().removals()).hasSize(50);
     assertThat(measureSnapshot() - initialBytes).isLessThan(50 * 2000);
+  }
+
+  @Test
+  void removalsDoNotCopyTheHistoryOfALoadId() {
+    int fileCount = 100;
+    for (int version = 0; version < 100; version++) {
+      catalog.submitCommand(
+          createCommit()
+              .withLoad(TestCatalog.createLoad("towers", "version_" + version, fileCount))
+              .withRemovedLoads(version == 0 ? List.of() : List.of("towers")));
+    }
+    // Each version's entries of 32 bytes are in its removal and in the live record.
+    assertThat(measureSnapshot()).isLessThan(100 * 3 * 32 * fileCount);
+
+    catalog.submitCommand(
+        createCommit()
+            .withRemovedLoads(List.of("towers"))
+            .withRestoredRemoval(catalog.getState().retained().removals().firstKey()));
+    LoadRecord restored =
+        catalog.getState().getLoads(catalog.getTable().schema().id()).get("towers");
+    assertThat(restored.digest()).isEqualTo("version_0");
+    assertThat(restored.supersededDigests()).hasSize(99);
+    assertThat(restored.files().listSupersededEntries()).hasSize(99 * fileCount);
   }
 
   @Test

@@ -327,6 +327,21 @@ public record LoadRecord(
         LoadedFiles.supersedeFiles(files, previous.files));
   }
 
+  /** Returns the copy for a removal. Its restore takes the rest from the ID's current record. */
+  LoadRecord withoutSupersededContent() {
+    return supersededDigests.isEmpty() && (files == null || files.supersededEntries().isEmpty())
+        ? this
+        : copyWith(
+            removed,
+            List.of(),
+            incomplete,
+            restoreVersion,
+            legacyDigest,
+            rootNumbers,
+            expiredStrayDays,
+            files == null ? null : files.withoutSupersededEntries());
+  }
+
   /** Identifies this content as read under the columns up to {@code readLastColumnId}. */
   private String qualifyDigest(int readLastColumnId) {
     return LoadDigests.computeContentDigest(digest) + "@" + readLastColumnId;

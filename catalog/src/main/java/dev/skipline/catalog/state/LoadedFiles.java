@@ -80,6 +80,10 @@ public record LoadedFiles(
     return splitEntries(entries);
   }
 
+  LoadedFiles withoutSupersededEntries() {
+    return new LoadedFiles(entries, "", coverage, sourceTableIds);
+  }
+
   public List<String> listSupersededEntries() {
     return splitEntries(supersededEntries);
   }

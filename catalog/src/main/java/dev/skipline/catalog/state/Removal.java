@@ -32,6 +32,7 @@ public record Removal(
   public Removal {
     if (kind != Kind.DROP_TABLE && !schema.columns().isEmpty()) {
       schema = reduceToNames(schema, parts);
+      loads = loads.stream().map(LoadRecord::withoutSupersededContent).toList();
     }
   }
 
