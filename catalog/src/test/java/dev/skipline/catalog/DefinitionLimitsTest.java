@@ -1,6 +1,5 @@
 package dev.skipline.catalog;
 
-import dev.skipline.catalog.state.LoadRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.type.DataType;

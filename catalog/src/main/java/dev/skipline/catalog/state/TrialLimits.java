@@ -1,8 +1,8 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.storage.part.Part;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.part.Part;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;

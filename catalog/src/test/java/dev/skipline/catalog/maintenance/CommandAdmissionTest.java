@@ -1,7 +1,5 @@
 package dev.skipline.catalog.maintenance;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.catalog.TestCatalog;
@@ -20,7 +18,9 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
