@@ -13,6 +13,7 @@ import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.catalog.state.ResolvedNames;
 import dev.skipline.core.access.Rights;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
@@ -390,6 +391,12 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   @Override
   public Rights getRights() {
     return statement.getRights();
+  }
+
+  @Override
+  public void checkDefinitionIsCurrent(TableSchema table, Securable object, Rights reader) {
+    new SnapshotAccess(snapshot, statement.getLatestTables())
+        .checkDefinition(table, object, reader);
   }
 
   @Override

@@ -26,10 +26,12 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
+import dev.skipline.storage.part.Table;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,6 +64,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   /** Current even if the snapshot is that of an earlier statement. */
   private @Nullable Rights rights;
 
+  private Map<String, Table> latestTables = Map.of();
   private int featureLevel;
 
   private @Nullable BatchCursor cursor;
@@ -191,6 +194,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       try {
         featureLevel = latest.snapshot.getFeatureLevel();
         rights = resolveRights(latest.snapshot);
+        latestTables = latest.snapshot.getTables();
         snapshot = owner.chooseSnapshot(latest);
       } finally {
         latest.releaseReference();
@@ -249,6 +253,11 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       var _ = getSnapshot();
     }
     return requireNonNull(rights);
+  }
+
+  /** Returns the tables of the state that {@link #getRights} has. Their files are not leased. */
+  public Map<String, Table> getLatestTables() {
+    return latestTables;
   }
 
   /** Returns the role of SET ROLE, or else the session's user. */
@@ -464,6 +473,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       timeout.cancel(false);
     }
     releaseSnapshot();
+    latestTables = Map.of();
     context.getMemory().close();
   }
 
