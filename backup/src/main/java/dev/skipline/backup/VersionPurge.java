@@ -22,7 +22,8 @@ final class VersionPurge {
       throws IOException {
     try {
       List<Version> versions = new ArrayList<>(listVersions(store));
-      if (store.keepsVersions() && versions.stream().noneMatch(version -> version.key().equals(lockKey))) {
+      if (store.keepsVersions()
+          && versions.stream().noneMatch(version -> version.key().equals(lockKey))) {
         throw new IOException("the listing of versions omits " + lockKey);
       }
       versions.removeIf(version ->

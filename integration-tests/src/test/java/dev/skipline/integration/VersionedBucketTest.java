@@ -1,7 +1,5 @@
 package dev.skipline.integration;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.backup.BackupRepository;
@@ -10,7 +8,8 @@ import dev.skipline.backup.store.ObjectStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
@@ -44,7 +43,9 @@ class VersionedBucketTest {
       }
 
       client.putBucketVersioning(request ->
-          request.bucket("bucket").versioningConfiguration(versioning -> versioning.status(status)));
+          request
+              .bucket("bucket")
+              .versioningConfiguration(versioning -> versioning.status(status)));
       s3.runSkipline("backup", "expire", LOCATION, "--keep", "1").assertSuccess();
       assertThat(listVersionKeys(client))
           .contains("site/" + namedKey)

@@ -1,10 +1,10 @@
 package dev.skipline.broker.session;
 
-import dev.skipline.core.expression.AggregateCall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;

@@ -1,9 +1,5 @@
 package dev.skipline.planner.binder;
 
-import dev.skipline.core.task.Cancellation;
-import dev.skipline.sql.Node;
-import java.util.Collection;
-import java.util.function.BinaryOperator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,6 +17,7 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.RollupSemantics;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TimeZones;
@@ -33,6 +30,7 @@ import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.plan.FixedPointGrouping;
 import dev.skipline.sql.FromItem;
+import dev.skipline.sql.Node;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.QueryBody;
 import dev.skipline.sql.RelationName;
@@ -43,10 +41,12 @@ import dev.skipline.sql.SqlStatement;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -165,8 +165,12 @@ public final class RollupBinder {
       String zoneName = findZoneName(table, rollup, context);
       ZoneOffsets zone =
           zoneName == null ? listCandidateZones(rollup).getLast() : TimeZones.parseName(zoneName);
-      return restoreGroups(bindText(table, rollup, context.withZone(zone)), rollup,
-          (bound, stored) -> restoreFunctions(zoneName == null ? restoreLiterals(bound, stored) : bound, stored), context);
+      return restoreGroups(
+          bindText(table, rollup, context.withZone(zone)),
+          rollup,
+          (bound, stored) ->
+              restoreFunctions(zoneName == null ? restoreLiterals(bound, stored) : bound, stored),
+          context);
     } catch (SqlException failure) {
       throw describeFailure(rollup, failure);
     }
@@ -251,7 +255,10 @@ public final class RollupBinder {
    * gives another grouping than when an earlier release bound it.
    */
   private static BoundQuery restoreGroups(
-      BoundQuery query, Projection.Rollup rollup, BinaryOperator<Expression> restoreInput, BindContext context) {
+      BoundQuery query,
+      Projection.Rollup rollup,
+      BinaryOperator<Expression> restoreInput,
+      BindContext context) {
     Plan.Aggregate aggregate = getAggregate(query);
     ScanOutput.Groups stored =
         shiftColumnIds(
@@ -270,7 +277,8 @@ public final class RollupBinder {
                 aggregate.input(),
                 PlanExpressions.mapInputs(
                     aggregate.groups(),
-                    input -> restoreInput.apply(input, storedInputs.get(boundInputs.indexOf(input)))),
+                    input ->
+                        restoreInput.apply(input, storedInputs.get(boundInputs.indexOf(input)))),
                 aggregate.outputs()),
             project.expressions(),
             project.outputs());
@@ -348,10 +356,15 @@ public final class RollupBinder {
         && stored instanceof Call storedCall)) {
       return bound;
     }
-    if (function.equals(storedCall.function()) && arguments.size() == storedCall.arguments().size()) {
+    if (function.equals(storedCall.function())
+        && arguments.size() == storedCall.arguments().size()) {
       return new Call(
           function,
-          Streams.zip(arguments.stream(), storedCall.arguments().stream(), RollupBinder::restoreFunctions).toList(),
+          Streams.zip(
+                  arguments.stream(),
+                  storedCall.arguments().stream(),
+                  RollupBinder::restoreFunctions)
+              .toList(),
           type);
     }
     boolean isOtherFunction =

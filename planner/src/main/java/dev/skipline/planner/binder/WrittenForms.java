@@ -89,7 +89,8 @@ final class WrittenForms {
           origin.retained().add(List.of("unit", literal));
         } else if (isOperator
             && type.kind().isDateTime()
-            && operands.stream().anyMatch(other -> readsColumn(other) && getType(other).kind() != type.kind())) {
+            && operands.stream()
+                .anyMatch(other -> readsColumn(other) && getType(other).kind() != type.kind())) {
           origin.retained().add(List.of("literal", type.kind()));
         } else if (isOperator && hasNumeric && !hasFloat && fraction.matches()) {
           origin.retained().add(List.of("scale", fraction.group(1).length()));
