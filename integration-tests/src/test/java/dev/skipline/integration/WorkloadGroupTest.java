@@ -130,6 +130,35 @@ class WorkloadGroupTest {
   }
 
   @Test
+  void rowLimitAppliesToDeletesAndBuilds() throws Exception {
+    cluster.executeSql("CREATE TABLE serials (n int) WITH (cluster_by = 'n')");
+    cluster.executeSql("INSERT INTO serials SELECT generate_series(1, 200000)");
+    cluster.executeSql("CREATE WORKLOAD GROUP editors WITH (max_rows_read = 100000)");
+    cluster.executeSql("CREATE USER eda PASSWORD 'secret' WORKLOAD GROUP editors");
+    cluster.executeSql("ALTER TABLE serials OWNER TO eda");
+    cluster.executeSql("GRANT CREATE ON SCHEMA public TO eda");
+    try (Connection eda = connect("broker-1", "eda")) {
+      for (String sql :
+          List.of(
+              "DELETE FROM serials WHERE n % 7 = 0",
+              "DELETE FROM serials WHERE n % 7 = 7",
+              "DELETE FROM serials",
+              "CREATE INDEX serials_n ON serials (n)",
+              "CREATE MATERIALIZED VIEW serial_sum AS SELECT sum(n) FROM serials")) {
+        assertFails("53400", () -> executeSql(eda, sql));
+      }
+      executeSql(eda, "DELETE FROM serials WHERE n = 77");
+    }
+    assertThat(cluster.queryRows("SELECT count(*) FROM serials")).containsExactly("199999");
+    assertThat(cluster.queryRows("SELECT relname FROM pg_class WHERE relname LIKE 'serial%'"))
+        .containsExactly("serials");
+    assertThat(
+            cluster.queryRows(
+                "SELECT rows_read > 0 AND storage_cpu_ms > 0 FROM system.queries WHERE query = 'DELETE FROM serials WHERE n = 77'"))
+        .containsExactly("t");
+  }
+
+  @Test
   void elapsedTimesAddUpToTheDuration() throws Exception {
     cluster.executeSql("CREATE TABLE timed AS SELECT n FROM generate_series(1, 5000) AS s(n)");
     cluster.queryRows("SELECT sum(n % 7), pg_sleep(0.2) FROM timed");

@@ -1,5 +1,7 @@
 package dev.skipline.integration.memory;
 
+import java.time.Duration;
+import org.postgresql.copy.CopyIn;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.memory.SmallHeapCluster.ROW_COUNT;
@@ -35,6 +37,7 @@ import org.postgresql.copy.CopyOut;
 @Execution(ExecutionMode.SAME_THREAD)
 class BrokerMemoryTest {
   private static final int WIDE_ROW_COUNT = 70_000;
+  private static final String SUCCESS = "00000";
 
   /** Holds about 90 MB once it is sorted. A top-N sort does not spill. */
   private static final String SORTED_QUERY =
@@ -260,6 +263,111 @@ class BrokerMemoryTest {
             "SELECT " + joinItems(1500, ", ", i -> "repeat('x', 1000000 - " + i + ")"))) {
       assertFails(() -> cluster.nodes.executeSql(sql), "53200");
     }
+  }
+
+  @Test
+  void concurrentDeletesOfLongTextEndNoNode() throws Exception {
+    cluster.nodes.executeSql(
+        """
+        CREATE TABLE notes WITH (time_column = 'day') AS
+        SELECT date '2026-05-01' + g % 4 AS day, 'note-' || 1000 + g AS body FROM generate_series(1, 240) g
+        """);
+    assertThat(
+            runConcurrently(
+                16, "DELETE FROM notes WHERE length(reverse(repeat(body, 100000))) = 0"))
+        .isSubsetOf(SUCCESS, "53000");
+    assertFails(
+        () ->
+            cluster.nodes.executeSql(
+                "DELETE FROM notes WHERE 0 = length(concat(%s))"
+                    .formatted(joinItems(400, ", ", i -> "repeat(body, 100000 + " + i + ")"))),
+        "53200");
+    assertThat(cluster.nodes.queryRows("SELECT count(*) FROM notes")).containsExactly("240");
+  }
+
+  @Test
+  void concurrentLoadsUnderAViewOfLongTextEndNoNode() throws Exception {
+    cluster.nodes.executeSql("CREATE TABLE words (word text)");
+    cluster.nodes.executeSql(
+        "CREATE MATERIALIZED VIEW lengths AS SELECT sum(length(reverse(repeat(word, 100000)))) AS total FROM words");
+    assertThat(
+            runConcurrently(
+                12, "INSERT INTO words SELECT 'word-' || 1000 + g FROM generate_series(1, 64) g"))
+        .containsOnly(SUCCESS);
+    assertThat(cluster.nodes.queryRows("SELECT total FROM lengths"))
+        .containsExactly(String.valueOf(12 * 64 * 900_000L));
+  }
+
+  @Test
+  void concurrentReadsOfALargeComputedTableEndNoNode() throws Exception {
+    cluster.nodes.executeSql("CREATE SCHEMA metrics");
+    String columns = joinItems(1600, ", ", i -> "c" + i + " int");
+    cluster.nodes.executeSql(
+        joinItems(160, "; ", i -> "CREATE TABLE metrics.t" + i + " (" + columns + ")"));
+    String query = "SELECT count(*) FROM information_schema.columns WHERE table_schema = 'metrics'";
+    assertThat(runConcurrently(32, query)).isSubsetOf(SUCCESS, "53000");
+    assertThat(cluster.nodes.queryRows(query)).containsExactly("256000");
+    cluster.nodes.executeSql("DROP SCHEMA metrics CASCADE");
+  }
+
+  @Test
+  void bufferedInsertRowsAreChargedUntilTheirTransactionEnds() throws Exception {
+    cluster.nodes.executeSql("CREATE TABLE buffered (body text)");
+    for (String end : List.of("COMMIT", "ROLLBACK")) {
+      List<Connection> sessions = List.of(connect(), connect(), connect(), connect());
+      for (Connection session : sessions) {
+        executeSql(session, "BEGIN");
+        executeSql(
+            session, "INSERT INTO buffered SELECT repeat('b', 994) FROM generate_series(1, 900)");
+      }
+      assertThat(cluster.readReservedBytes()).isGreaterThan(4 * 900_000);
+      for (Connection session : sessions) {
+        executeSql(session, end);
+      }
+      cluster.waitUntilReservedBelow(1 << 20);
+    }
+  }
+
+  @Test
+  void unfinishedCopyRowIsCharged() throws Exception {
+    cluster.nodes.executeSql("CREATE TABLE unfinished (body text)");
+    CopyIn copy = SmallHeapCluster.startCopyIn(connect(), "unfinished");
+    byte[] fragment = "u".repeat(100_000).getBytes(UTF_8);
+    for (int index = 0; index < 120; index++) {
+      copy.writeToCopy(fragment, 0, fragment.length);
+    }
+    copy.flushCopy();
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (cluster.readReservedBytes() < 12_000_000 && System.nanoTime() < deadlineNanos) {
+      Thread.sleep(50);
+    }
+    assertThat(cluster.readReservedBytes()).isGreaterThanOrEqualTo(12_000_000);
+    assertThat(copy.endCopy()).isEqualTo(1);
+  }
+
+  /** Returns the SQLSTATE of {@code sql} in each of {@code clientCount} sessions. */
+  private List<String> runConcurrently(int clientCount, String sql) throws Exception {
+    List<Callable<String>> clients = new ArrayList<>();
+    for (int client = 0; client < clientCount; client++) {
+      Connection connection = connect();
+      clients.add(() -> {
+        try {
+          executeSql(connection, sql);
+          return SUCCESS;
+        } catch (SQLException failure) {
+          return failure.getSQLState();
+        } finally {
+          connection.close();
+        }
+      });
+    }
+    List<String> states = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<String> state : threads.invokeAll(clients)) {
+        states.add(state.get());
+      }
+    }
+    return states;
   }
 
   private static void assertFails(ThrowingCallable action, String sqlState) {

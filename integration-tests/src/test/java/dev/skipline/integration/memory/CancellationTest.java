@@ -1,5 +1,7 @@
 package dev.skipline.integration.memory;
 
+import java.util.function.DoublePredicate;
+import dev.skipline.cli.local.LocalCluster;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.memory.SmallHeapCluster.getProcessId;
@@ -204,6 +206,46 @@ class CancellationTest {
           "1");
       assertThat(connection.isValid(10)).isFalse();
     }
+  }
+
+  @Test
+  void canceledDeleteStopsOnStorageNodes() throws Exception {
+    try (Connection connection = cluster.nodes.connect()) {
+      int processId = getProcessId(connection);
+      // Each segment needs many minutes of CPU time.
+      String sql = "DELETE FROM numbers WHERE md5(repeat(label, 100000)) = ''";
+      CompletableFuture<SQLException> failure =
+          CompletableFuture.supplyAsync(
+              () -> catchThrowableOfType(SQLException.class, () -> executeSql(connection, sql)));
+      assertThat(waitUntilStorageLoad(cores -> cores > 0.1)).isTrue();
+      cluster.nodes.waitUntilResult(countRunning(processId), "1");
+      Thread.sleep(1000);
+      cluster.nodes.executeSql("SELECT pg_cancel_backend(" + processId + ")");
+      assertThat(failure.get().getSQLState()).isEqualTo("57014");
+      assertThat(waitUntilStorageLoad(cores -> cores < 0.3)).isTrue();
+    }
+  }
+
+  /** Returns whether the cores that storage nodes use in a second meet {@code isExpected} soon. */
+  private static boolean waitUntilStorageLoad(DoublePredicate isExpected) throws Exception {
+    for (int second = 0; second < 40; second++) {
+      long startMillis = sumStorageCpuMillis();
+      Thread.sleep(1000);
+      if (isExpected.test((sumStorageCpuMillis() - startMillis) / 1e3)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long sumStorageCpuMillis() throws Exception {
+    LocalCluster local = cluster.nodes.getLocalCluster();
+    long millis = 0;
+    for (String nodeId : cluster.nodes.listNodeIds(Role.STORAGE)) {
+      ProcessHandle process = local.findProcess(local.getNode(nodeId)).orElseThrow();
+      millis += process.info().totalCpuDuration().orElseThrow().toMillis();
+    }
+    return millis;
   }
 
   private static String countRunning(int processId) {
