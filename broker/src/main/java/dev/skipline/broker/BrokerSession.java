@@ -1,5 +1,8 @@
 package dev.skipline.broker;
 
+import dev.skipline.broker.admission.WorkCost;
+import dev.skipline.broker.admission.Permit;
+import dev.skipline.broker.admission.Admission;
 import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.core.error.SqlException;
@@ -136,7 +139,12 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
 
   @Override
   public long deleteRows(TableSchema table, RowDeletion deletion, QueryContext context) {
-    return loads.deleteRows(table, deletion, context);
+    Admission admission = broker.getAdmission();
+    admission.checkAdmission(context);
+    // The size is unknown, so the nodes' usage reports decide whether an overload refuses it.
+    try (Permit _ = admission.acquirePermit(context, WorkCost.ofState(0))) {
+      return loads.deleteRows(table, deletion, context);
+    }
   }
 
   @Override

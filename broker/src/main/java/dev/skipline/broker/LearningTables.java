@@ -48,7 +48,7 @@ record LearningTables(CatalogClient catalog) {
         table.columns(),
         (snapshot, rights) -> {
           rights.checkPrivilege(User.Privilege.ADMIN);
-          return table.source().listRows(snapshot, rights);
+          return table.source().streamRows(snapshot, rights);
         });
   }
 

@@ -131,7 +131,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
             if (!rights.hasPrivilege(User.Privilege.LOAD)) {
               rights.checkPrivilege(User.Privilege.READ);
             }
-            return table.source().listRows(snapshot, rights);
+            return table.source().streamRows(snapshot, rights);
           });
     }
 
@@ -167,7 +167,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
                         name,
                         rows.andThen(
                             all -> all.filter(row -> tableIds.contains(getTable.apply(row).id()))));
-            return table.source().listRows(snapshot, rights);
+            return table.source().streamRows(snapshot, rights);
           });
     }
 
@@ -179,8 +179,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
           columns,
           (snapshot, _) ->
               Cancellation.awaitBlockingRead(() -> rows.apply(getState(snapshot)), Stream::close)
-                  .map(this::boxRow)
-                  .toList());
+                  .map(this::boxRow));
     }
 
     private static CatalogState getState(Snapshot snapshot) {

@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.io.IOException;
@@ -108,10 +109,18 @@ final class InputBlockReader {
     }
   }
 
+  /** Charges a buffer beyond {@link #BLOCK_BYTES}, which every input's reservation covers. */
+  private void growBuffer(int capacity) {
+    int previousCapacity = bytes.length;
+    TaskMemory.chargeBytes(capacity > BLOCK_BYTES ? capacity : 0);
+    bytes = Arrays.copyOf(bytes, capacity);
+    TaskMemory.chargeBytes(previousCapacity > BLOCK_BYTES ? -previousCapacity : 0);
+  }
+
   private void fillBuffer(int targetLength) throws IOException {
     while (nextByte >= 0 && length < targetLength) {
       if (length == bytes.length) {
-        bytes = Arrays.copyOf(bytes, targetLength);
+        growBuffer(targetLength);
       }
       bytes[length++] = (byte) nextByte;
       length += input.readNBytes(bytes, length, Math.min(bytes.length, targetLength) - length);

@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import dev.skipline.core.task.TaskMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skipline.core.error.SqlException;
@@ -31,7 +32,7 @@ public final class InputSplitter {
    * @param observeDecompressed wraps the decompressed bytes of {@code input}, if it is compressed
    * @param footer the Parquet footer that preceded {@code input}, or no bytes
    * @param scratchDirectory holds a Parquet file while its footer is awaited
-   * @param memory is charged for decompression and metadata until its owner closes it
+   * @param memory is charged for long rows, and for decompression and metadata until it is closed
    * @param report receives the decisions about the input as a whole
    */
   public static void splitInput(
@@ -45,6 +46,7 @@ public final class InputSplitter {
       InputReport report,
       SplitSink sink)
       throws IOException {
+    TaskMemory.callBound(memory, () -> {
     try {
       switch (options.format()) {
         case PARQUET ->
@@ -73,6 +75,8 @@ public final class InputSplitter {
           options.fileName() + ": cannot read the input: " + failure.getMessage(),
           failure);
     }
+    return null;
+    });
   }
 
   /** Reads the copy of the Parquet footer that the footer_length option announces. */

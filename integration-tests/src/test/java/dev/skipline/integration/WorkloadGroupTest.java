@@ -145,7 +145,8 @@ class WorkloadGroupTest {
               "DELETE FROM serials",
               "CREATE INDEX serials_n ON serials (n)",
               "CREATE MATERIALIZED VIEW serial_sum AS SELECT sum(n) FROM serials")) {
-        assertFails("53400", () -> executeSql(eda, sql));
+        assertThatThrownBy(() -> executeSql(eda, sql), sql.replace("%", "%%"))
+            .hasFieldOrPropertyWithValue("SQLState", "53400");
       }
       executeSql(eda, "DELETE FROM serials WHERE n = 77");
     }

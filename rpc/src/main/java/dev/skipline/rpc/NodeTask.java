@@ -1,5 +1,8 @@
 package dev.skipline.rpc;
 
+import java.util.function.Supplier;
+import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
@@ -45,6 +48,12 @@ public final class NodeTask implements AutoCloseable {
    */
   public Cancellation getCancellation() {
     return cancellation;
+  }
+
+  /** Runs {@code work} on the calling thread with this task's turns, cancellation and memory. */
+  public <T> T callScheduled(Supplier<T> work) {
+    return CpuScheduler.getShared()
+        .callScheduled(account, () -> cancellation.callBound(() -> TaskMemory.callBound(memory, work)));
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.skipline.rpc;
 
+import java.util.concurrent.ThreadLocalRandom;
+import dev.skipline.core.task.SemanticsVersion;
+import dev.skipline.core.task.WorkloadGroup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -288,7 +291,17 @@ final class ServerConnection extends FrameHandler {
       return;
     }
     server.checkIncarnation(method, callerIncarnationId);
-    if (call.hasTaskHeader) {
+    if (registration.isTask() && !call.hasTaskHeader) {
+      // The caller's release sends this method without a task context.
+      call.attachTask(
+          admission.createTask(
+              new TaskContext(
+                  ThreadLocalRandom.current().nextLong(),
+                  WorkloadGroup.DEFAULT,
+                  TaskContext.NO_DEADLINE,
+                  SemanticsVersion.CURRENT)));
+    }
+    if (call.task != null) {
       call.getTask().setRunning(true);
     }
     Q request =

@@ -1,5 +1,6 @@
 package dev.skipline.broker.pgcatalog;
 
+import dev.skipline.core.task.TaskMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -77,6 +78,9 @@ public final class CatalogObjects {
           3079L);
 
   private static final long FIRST_USER_OID = 16384;
+
+  /** A {@link CatalogRelation} with its suppliers, names and map entries. */
+  private static final long RELATION_BYTES = 320;
 
   private final Snapshot snapshot;
   private final Namespace namespace;
@@ -157,6 +161,7 @@ public final class CatalogObjects {
       @Nullable Table table,
       @Nullable Projection projection,
       @Nullable View view) {
+    TaskMemory.retainBytes(RELATION_BYTES);
     RelationKind kind =
         switch (projection) {
           case Projection.Index _ -> RelationKind.INDEX;

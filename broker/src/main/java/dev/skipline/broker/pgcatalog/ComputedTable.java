@@ -1,5 +1,10 @@
 package dev.skipline.broker.pgcatalog;
 
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.engine.operator.RowCollector;
+import dev.skipline.engine.spill.RowBuffer;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.memory.MemoryBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
@@ -30,7 +35,10 @@ public record ComputedTable(
     String schema,
     String name,
     List<Column> columns,
-    BiFunction<CatalogSession, Rights, List<List<@Nullable Object>>> source) {
+    BiFunction<CatalogSession, Rights, Stream<List<@Nullable Object>>> source) {
+  /** Rows are boxed, and not yet charged, in blocks of this size. */
+  private static final int BLOCK_ROW_COUNT = 256;
+
   private static final Pattern COLUMN = Pattern.compile("(\\w+) ([^=]+?)(?: = ?(.*))?");
 
   public static ComputedTable of(VirtualTable table) {
@@ -38,7 +46,7 @@ public record ComputedTable(
         table.schemaName(),
         table.name(),
         table.columns(),
-        (session, reader) -> table.source().listRows(session.getSnapshot(), reader));
+        (session, reader) -> table.source().streamRows(session.getSnapshot(), reader));
   }
 
   /**
@@ -74,8 +82,7 @@ public record ComputedTable(
                 .apply(session)
                 .map(row ->
                     PlanExpressions.concatenate(
-                        row, constants.subList(row.size(), constants.size())))
-                .toList());
+                        row, constants.subList(row.size(), constants.size()))));
   }
 
   /** Returns a row of boxed values, converting each {@link Boolean} and {@link Integer}. */
@@ -85,6 +92,30 @@ public record ComputedTable(
       row.add(BrokerFunction.boxValue(value));
     }
     return row;
+  }
+
+  /** Computes the rows, which stay charged until {@code memory} is closed. */
+  public Batch readRows(CatalogSession session, Rights reader, MemoryBudget memory) {
+    List<DataType> types = columns.stream().map(Column::type).toList();
+    Batch rows;
+    try (RowBuffer buffer = new RowBuffer(types, memory)) {
+      List<List<@Nullable Object>> block = new ArrayList<>();
+      // An iterator would buffer each inner stream of a flatMap.
+      source
+          .apply(session, reader)
+          .forEachOrdered(row -> {
+            if (block.size() == BLOCK_ROW_COUNT) {
+              Cancellation.checkCurrent();
+              buffer.addBatch(RowCollector.buildBatch(types, block));
+              block.clear();
+            }
+            block.add(row);
+          });
+      buffer.addBatch(RowCollector.buildBatch(types, block));
+      rows = buffer.drainRows();
+    }
+    memory.reserveBytes(rows.estimateBytes());
+    return rows;
   }
 
   public RelationName getFullName() {

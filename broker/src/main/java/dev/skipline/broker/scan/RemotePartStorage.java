@@ -166,6 +166,8 @@ public final class RemotePartStorage implements PartStorage {
             ((ReadProtocol.DeletionVectors) reply.body()).vectors().iterator();
         for (int index : reply.tasks()) {
           DeletionVector vector = vectors.next();
+          // The statement's scans keep the vector even if the cache does not.
+          context.getMemory().reserveBytes(vector.estimateBytes());
           cache.put(new Key(parts.get(index).getId(), HEADER), vector);
           synopses[index] = synopses[index].withDeletionVector(vector);
         }

@@ -1,5 +1,7 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.plan.ScanStatistics;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.storage.disk.DiskAccount;
@@ -17,9 +19,10 @@ public final class RowFinder implements AutoCloseable {
   private final ChunkFilter chunkFilter;
   private final RowSelection selection = new RowSelection();
 
-  public RowFinder(Filter filter, MemoryBudget memory) {
+  public RowFinder(Filter filter, MemoryBudget memory, Cancellation cancellation) {
     this.filter = filter;
     context = new ScanContext(true, memory, DiskAccount.getCurrent());
+    cancellation.addListener(context.getCancellation()::cancel);
     reader = new ChunkReader(context);
     chunkFilter = context.callBound(() -> new ChunkFilter(filter, reader));
   }
@@ -27,6 +30,7 @@ public final class RowFinder implements AutoCloseable {
   /** Returns the ascending indexes of the matching rows of a chunk, without {@code deletedRows}. */
   public int[] findRows(Segment segment, int chunk, DeletedRows deletedRows) {
     return context.callBound(() -> {
+      Cancellation.checkCurrent();
       IntArrayList rows = new IntArrayList();
       long pages = new MembershipProbe(segment, filter).findPages(chunk);
       if (pages != 0) {
@@ -41,6 +45,11 @@ public final class RowFinder implements AutoCloseable {
       }
       return rows.toIntArray();
     });
+  }
+
+  /** Returns what the filter has read so far. */
+  public ScanStatistics getStatistics() {
+    return reader.getStatistics();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.Commit;
@@ -35,6 +36,10 @@ public final class Backfill {
       int projectionId,
       boolean throwsRollupError,
       QueryContext context) {
+    long rowCount =
+        catalog.getCachedState().getTable(tableId).getParts(Projection.BASE_ID).getRowCount();
+    context.getRowReadLimit().addAcceptedRows(rowCount);
+    context.getStatistics().addCount(QueryStatistics.Counter.ROWS_READ, rowCount);
     int failureCount = 0;
     while (true) {
       try (CatalogLease lease = catalog.readState()) {

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import dev.skipline.core.memory.MemoryBudget;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.skipline.core.filter.Domain;
@@ -41,6 +42,11 @@ import org.slf4j.LoggerFactory;
 final class IndexEntryFinder {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexEntryFinder.class);
 
+  /** An entry's list, and its nodes in {@link #entries} and {@link #entriesByHash}. */
+  private static final long ENTRY_BYTES = 256;
+
+  private static final long VALUE_BYTES = 48;
+
   private final List<Part> parts;
 
   /** The stored columns; the first key is the first. */
@@ -63,6 +69,12 @@ final class IndexEntryFinder {
             .distinct()
             .map(schema::getColumn)
             .toList();
+  }
+
+  /** Returns the heap that the boxed entries of {@code rows} and their selectors take. */
+  static long estimateBytes(Batch rows) {
+    return (ENTRY_BYTES + VALUE_BYTES * rows.columns().size()) * rows.rowCount()
+        + 2 * rows.estimateCopyBytes(0, rows.rowCount());
   }
 
   /** Adds deleted rows. An index that is being built may lack their loads. */
@@ -94,7 +106,7 @@ final class IndexEntryFinder {
    * resemble them.
    */
   @Nullable Map<FileId, DeletedRows> findEntries(
-      RowMatcher matcher, Function<Part, DeletionVector> getVector) {
+      RowMatcher matcher, Function<Part, DeletionVector> getVector, MemoryBudget memory) {
     Map<StoredFile, RowMatcher.MatchRequest> requests = new HashMap<>();
     for (Part part : parts) {
       for (int index = 0; index < part.segments().size(); index++) {
@@ -113,7 +125,7 @@ final class IndexEntryFinder {
       }
     }
     Map<FileId, DeletedRows> rowsBySegment = new HashMap<>();
-    for (var segment : matcher.findMatches(requests).entrySet()) {
+    for (var segment : matcher.findMatches(requests, memory).entrySet()) {
       List<Batch> values = segment.getValue().values();
       if (values == null) {
         return null;

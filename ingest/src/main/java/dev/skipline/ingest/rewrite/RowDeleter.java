@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import dev.skipline.core.memory.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -60,6 +61,9 @@ public final class RowDeleter {
   private final RowMatcher matcher;
   private final QueryContext context;
 
+  /** Holds the bitmaps of the deleted rows until the commit is prepared. */
+  private final MemoryBudget memory;
+
   /** The columns that the declared indexes store. */
   private final List<Column> indexedColumns;
 
@@ -69,6 +73,7 @@ public final class RowDeleter {
     client = job.getClient();
     this.state = state;
     this.context = context;
+    memory = new MemoryBudget("deletion", Long.MAX_VALUE, context.getMemory());
     table = state.getTable(job.getSchema().id());
     matcher = new RowMatcher(client, state, context);
     indexedColumns =
@@ -99,8 +104,14 @@ public final class RowDeleter {
     return parts.toList();
   }
 
-  /** Builds the new files, and returns their commit; null if no row is selected. */
+  /** Builds the new files, and returns their commit; null if no row is selected. Call it once. */
   public @Nullable Commit prepareCommit(RowSelector selector, boolean isRestorable) {
+    try (memory) {
+      return buildCommit(selector, isRestorable);
+    }
+  }
+
+  private @Nullable Commit buildCommit(RowSelector selector, boolean isRestorable) {
     List<DayDeletion> days = new ArrayList<>();
     TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_DAYS);
     findCandidates(table, selector.filter()).stream()
@@ -108,7 +119,7 @@ public final class RowDeleter {
         .forEach((day, candidates) -> {
           DayDeletion deletion = new DayDeletion(day);
           days.add(deletion);
-          tasks.startTask(() -> deletion.deleteRows(candidates, selector), context);
+          tasks.startTask(() -> deletion.runTask(candidates, selector), context);
         });
     tasks.awaitTasks(context);
     days.removeIf(day -> day.rowCountsByLoad.isEmpty());
@@ -206,6 +217,9 @@ public final class RowDeleter {
 
     private final Map<FileId, DeletionVector> vectorsByPart = new HashMap<>();
 
+    /** Holds the vectors and values, which only {@link #runTask} needs. */
+    private final MemoryBudget taskMemory = new MemoryBudget("deletion", Long.MAX_VALUE, memory);
+
     DayDeletion(int day) {
       this.day = day;
     }
@@ -219,19 +233,37 @@ public final class RowDeleter {
 
     private DeletionVector getVector(Part part) {
       return vectorsByPart.computeIfAbsent(
-          part.getId(), _ -> PartFiles.fetchDeletionVector(client, state, part));
+          part.getId(),
+          _ -> {
+            DeletionVector vector = PartFiles.fetchDeletionVector(client, state, part);
+            taskMemory.reserveBytes(vector.estimateBytes());
+            return vector;
+          });
     }
 
-    void deleteRows(List<Part> candidates, RowSelector selector) {
+    void runTask(List<Part> candidates, RowSelector selector) {
+      try (taskMemory) {
+        context.callBound(() -> {
+          deleteRows(candidates, selector);
+          return null;
+        });
+      } finally {
+        vectorsByPart.clear();
+      }
+    }
+
+    private void deleteRows(List<Part> candidates, RowSelector selector) {
       Map<StoredFile, RowMatcher.MatchRequest> requests = new HashMap<>();
       candidates.forEach(part ->
           requests.putAll(matcher.planSearch(part, getVector(part), selector, indexedColumns)));
-      Map<FileId, RowMatcher.Matches> matches = matcher.findMatches(requests);
+      Map<FileId, RowMatcher.Matches> matches = matcher.findMatches(requests, taskMemory);
       Map<FileId, DeletedRows> rowsBySegment = new HashMap<>();
       matches.forEach((segment, found) -> {
         rowsBySegment.put(segment, found.rows());
-        baseMatches.put(
-            segment, new RowMatcher.Matches(found.rows(), found.rowCountsByLoad(), null));
+        var retained = new RowMatcher.Matches(found.rows(), found.rowCountsByLoad(), null);
+        taskMemory.releaseBytes(retained.estimateBytes());
+        memory.reserveBytes(retained.estimateBytes());
+        baseMatches.put(segment, retained);
         found
             .rowCountsByLoad()
             .forEach((load, count) -> rowCountsByLoad.merge(load, count, Long::sum));
@@ -248,14 +280,27 @@ public final class RowDeleter {
       masked.stream()
           .filter(this::isAffected)
           .forEach(part -> addedParts.add(part.withoutLoads(emptyLoads)));
-      if (matches.values().stream().allMatch(found -> found.values() != null)) {
+      if (!indexedColumns.isEmpty() && tryReserveEntries(matches.values())) {
         for (Projection projection : table.schema().projections()) {
           if (projection instanceof Projection.Index index) {
             maskIndex(index, matches.values(), emptyLoads);
           }
         }
       }
-      vectorsByPart.clear();
+    }
+
+    /** Returns false if the rows are too many to find their index entries by value. */
+    private boolean tryReserveEntries(Collection<RowMatcher.Matches> matches) {
+      if (matches.stream().anyMatch(found -> found.values() == null)) {
+        return false;
+      }
+      long byteCount =
+          matches.stream()
+              .flatMap(found -> requireNonNull(found.values()).stream())
+              .mapToLong(IndexEntryFinder::estimateBytes)
+              .sum();
+      return byteCount <= taskMemory.getAvailableBytes() / (2 * MAX_CONCURRENT_DAYS)
+          && taskMemory.tryReserveBytes(byteCount);
     }
 
     /** Returns the parts that keep a row. Those that lose one get a new vector. */
@@ -308,7 +353,7 @@ public final class RowDeleter {
       IndexEntryFinder finder = new IndexEntryFinder(table.schema(), index, parts);
       matches.forEach(found ->
           requireNonNull(found.values()).forEach(rows -> finder.addRows(rows, indexedColumns)));
-      Map<FileId, DeletedRows> rowsBySegment = finder.findEntries(matcher, this::getVector);
+      Map<FileId, DeletedRows> rowsBySegment = finder.findEntries(matcher, this::getVector, taskMemory);
       if (rowsBySegment == null) {
         return;
       }

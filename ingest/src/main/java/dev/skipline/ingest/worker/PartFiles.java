@@ -1,5 +1,8 @@
 package dev.skipline.ingest.worker;
 
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
@@ -27,7 +30,7 @@ import java.util.Set;
  * nodes that hold its files. The caller must hold a lease on the state.
  */
 public final class PartFiles {
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   record VisibleRows(FileId segment, DeletedRows deletedRows) {}
 
@@ -107,22 +110,48 @@ public final class PartFiles {
     return found;
   }
 
-  /** Returns the response of the first replica of {@code file} that gives one. */
   static <Q, R> R callReplica(
       RpcClient client, CatalogState state, StoredFile file, RpcMethod<Q, R> method, Q request) {
+    return callReplica(
+        state, file, node -> awaitResponse(client.call(node.address(), method, request, TIMEOUT)));
+  }
+
+  /** Waits for {@code call}, and cancels it if the task of this thread is canceled. */
+  static <R> R awaitResponse(CompletableFuture<R> call) {
+    try {
+      Cancellation.awaitCurrent(call);
+      return call.join();
+    } finally {
+      call.cancel(false);
+    }
+  }
+
+  /** Returns the response of the first replica of {@code file} that gives one. */
+  static <R> R callReplica(
+      CatalogState state, StoredFile file, Function<StorageNodeInfo, R> callNode) {
     String reason = "its replicas are down";
+    SqlException refusal = null;
     for (int nodeId : file.replicas()) {
       StorageNodeInfo node = state.getNode(nodeId);
       try {
         if (node.isLive()) {
-          return client.callBlocking(node.address(), method, request, TIMEOUT);
+          return callNode.apply(node);
         }
       } catch (SqlException failure) {
-        if (failure.getState().isValueError()) {
+        Cancellation.checkCurrent();
+        if (failure.getState().isValueError()
+            || failure.getState() == SqlState.OUT_OF_MEMORY
+            || failure.getState() == SqlState.QUERY_CANCELED) {
           throw failure;
+        }
+        if (failure.getState() == SqlState.INSUFFICIENT_RESOURCES) {
+          refusal = failure;
         }
         reason = failure.getMessage();
       }
+    }
+    if (refusal != null) {
+      throw refusal;
     }
     throw SqlException.of(
         SqlState.CLUSTER_UNAVAILABLE, "cannot read file %s: %s", file.id(), reason);

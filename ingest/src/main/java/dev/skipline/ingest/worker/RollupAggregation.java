@@ -1,5 +1,9 @@
 package dev.skipline.ingest.worker;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.Semaphore;
+import java.time.Duration;
+import dev.skipline.core.task.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.error.SqlException;
@@ -47,6 +51,10 @@ final class RollupAggregation {
   /** Bounds the text that expressions compute, and the states that one block enlarges. */
   private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+  /** Held by the one task of this node that uses more than {@link #MEMORY_BYTES}. */
+  private static final Semaphore LARGE_WORK_PERMIT = new Semaphore(1, true);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final long MAX_BLOCK_BYTES = 1 << 20;
   private static final int MAX_BLOCK_ROW_COUNT = 8192;
   private static final int SKETCH_BYTES = 4096;
@@ -168,7 +176,9 @@ final class RollupAggregation {
   }
 
   private List<Batch> aggregateNextRows() {
+    int firstRowIndex = nextRowIndex;
     return callWithBudget(memory -> {
+      nextRowIndex = firstRowIndex;
       try (Aggregator aggregator = new Aggregator(output, memory)) {
         do {
           Batch block = selectBlock(nextRowIndex);
@@ -223,8 +233,27 @@ final class RollupAggregation {
     return count == block.rowCount() ? block : block.sliceRows(0, count);
   }
 
+  /** Runs {@code work}, and runs it again alone if it exceeds what its task has reserved. */
   static <T> T callWithBudget(Function<MemoryBudget, T> work) {
-    try (MemoryBudget memory = new MemoryBudget("materialized view", MEMORY_LIMIT_BYTES, null)) {
+    try {
+      return callWithLimit(Math.min(MEMORY_BYTES, MEMORY_LIMIT_BYTES), work);
+    } catch (EvaluationException failure) {
+      if (failure.state != SqlState.OUT_OF_MEMORY) {
+        throw failure;
+      }
+    }
+    while (!Uninterruptibles.tryAcquireUninterruptibly(LARGE_WORK_PERMIT, POLL_INTERVAL)) {
+      Cancellation.checkCurrent();
+    }
+    try {
+      return callWithLimit(MEMORY_LIMIT_BYTES, work);
+    } finally {
+      LARGE_WORK_PERMIT.release();
+    }
+  }
+
+  private static <T> T callWithLimit(long limitBytes, Function<MemoryBudget, T> work) {
+    try (MemoryBudget memory = new MemoryBudget("materialized view", limitBytes, null)) {
       return TaskMemory.callBound(memory, () -> work.apply(memory));
     } catch (SqlException failure) {
       throw failure.getState() == SqlState.QUERY_CANCELED

@@ -1,5 +1,9 @@
 package dev.skipline.ingest.worker;
 
+import java.nio.file.Path;
+import dev.skipline.engine.plan.ScanStatistics;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.rpc.NodeTask;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryBudget;
@@ -41,10 +45,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowMatcher {
   private static final int TASKS_PER_NODE = 2;
-  private static final long MAX_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** The values that one search returns. */
   private static final long MAX_VALUE_BYTES = 8 << 20;
+
+  /** A boxed entry of a map. */
+  private static final int ENTRY_BYTES = 96;
 
   record PruneRequest(FileId manifest, Filter filter) {}
 
@@ -71,19 +77,26 @@ public final class RowMatcher {
    * @param values the requested columns of the rows, in order; null if they are too large
    */
   public record Matches(
-      DeletedRows rows, Map<Long, Long> rowCountsByLoad, @Nullable List<Batch> values) {}
+      DeletedRows rows, Map<Long, Long> rowCountsByLoad, @Nullable List<Batch> values) {
+    /** Returns the approximate heap size. */
+    public long estimateBytes() {
+      return rows.bitmap().length
+          + ENTRY_BYTES * (1L + rowCountsByLoad.size())
+          + (values == null ? 0 : Batch.sumBytes(values));
+    }
+  }
 
   private static final RpcMethod<PruneRequest, Candidates> PRUNE =
       new RpcMethod<>("write.prune", PruneRequest.class, Candidates.class).asBulk();
   private static final RpcMethod<MatchRequest, Matches> MATCH =
       new RpcMethod<>("write.match", MatchRequest.class, Matches.class).asBulk();
 
-  private final RpcClient client;
+  private final StatementTasks calls;
   private final CatalogState state;
   private final QueryContext context;
 
   public RowMatcher(RpcClient client, CatalogState state, QueryContext context) {
-    this.client = client;
+    calls = new StatementTasks(client, state, context);
     this.state = state;
     this.context = context;
   }
@@ -92,12 +105,7 @@ public final class RowMatcher {
   public Map<StoredFile, MatchRequest> planSearch(
       Part part, DeletionVector vector, RowSelector selector, List<Column> columns) {
     Map<StoredFile, MatchRequest> requests = new HashMap<>();
-    PartFiles.callReplica(
-            client,
-            state,
-            part.manifest(),
-            PRUNE,
-            new PruneRequest(part.manifest().id(), selector.filter()))
+    calls.callReplica(part.manifest(), PRUNE, new PruneRequest(part.manifest().id(), selector.filter()))
         .chunksBySegment
         .forEach((index, chunks) -> {
           StoredFile segment = part.segments().get(index);
@@ -109,20 +117,22 @@ public final class RowMatcher {
     return requests;
   }
 
-  /** Returns the segments that have selected rows. */
-  public Map<FileId, Matches> findMatches(Map<StoredFile, MatchRequest> requests) {
+  /** Returns the segments that have selected rows, and charges them to {@code memory}. */
+  public Map<FileId, Matches> findMatches(
+      Map<StoredFile, MatchRequest> requests, MemoryBudget memory) {
     Map<FileId, Matches> matchesBySegment = new ConcurrentHashMap<>();
     AtomicLong valueBytes = new AtomicLong();
     TaskGroup tasks = new TaskGroup(TASKS_PER_NODE * Math.max(1, state.nodes().size()));
     requests.forEach((segment, request) ->
         tasks.startTask(
             () -> {
-              Matches matches = PartFiles.callReplica(client, state, segment, MATCH, request);
+              Matches matches = calls.callReplica(segment, MATCH, request);
               if (matches.values != null
                   && valueBytes.addAndGet(Batch.sumBytes(matches.values)) > MAX_VALUE_BYTES) {
                 matches = new Matches(matches.rows, matches.rowCountsByLoad, null);
               }
               if (!matches.rows.isEmpty()) {
+                memory.reserveBytes(matches.estimateBytes());
                 matchesBySegment.put(segment.id(), matches);
               }
             },
@@ -132,19 +142,24 @@ public final class RowMatcher {
   }
 
   static void registerHandlers(RpcServer server, FileStore store) {
-    server.registerBlocking(
+    server.registerTask(
         PRUNE,
-        request ->
-            pruneChunks(Files.readAllBytes(store.checkIdentity(request.manifest)), request.filter));
-    server.registerBlocking(
+        (request, task) ->
+            RpcServer.runBlocking(() -> {
+              Path path = store.checkIdentity(request.manifest);
+              task.getMemory().reserveBytes(Files.size(path));
+              byte[] file = Files.readAllBytes(path);
+              return task.callScheduled(() -> pruneChunks(file, request.filter));
+            }));
+    server.registerTask(
         MATCH,
-        request -> {
-          try (Segment segment = store.openSegment(request.segment);
-              MemoryBudget memory = new MemoryBudget("deletion", MAX_MEMORY_BYTES, null);
-              RowFinder finder = new RowFinder(request.selector.filter(), memory)) {
-            return segment.readGuarded(() -> matchRows(segment, finder, request));
-          }
-        });
+        (request, task) ->
+            RpcServer.runBlocking(() -> {
+              try (Segment segment = store.openSegment(request.segment)) {
+                return task.callScheduled(
+                    () -> segment.readGuarded(() -> matchRows(segment, request, task)));
+              }
+            }));
   }
 
   private static Candidates pruneChunks(byte[] file, Filter filter) {
@@ -169,38 +184,53 @@ public final class RowMatcher {
     return new Candidates(chunksBySegment);
   }
 
-  private static Matches matchRows(Segment segment, RowFinder finder, MatchRequest request) {
-    IntArrayList positions = new IntArrayList();
+  private static Matches matchRows(Segment segment, MatchRequest request, NodeTask task) {
+    DeletedRows.Builder matches = new DeletedRows.Builder();
     Long2LongOpenHashMap rowCountsByLoad = new Long2LongOpenHashMap();
     List<Batch> values = new ArrayList<>();
     long valueBytes = 0;
-    for (int chunk :
+    // The charge lasts until the encoded response replaces it.
+    MemoryReservation resultMemory = new MemoryReservation(task.getMemory());
+    int[] chunks =
         request.chunks != null
             ? request.chunks
-            : IntStream.range(0, segment.getChunkCount()).toArray()) {
-      int[] candidates = finder.findRows(segment, chunk, request.deletedRows);
-      int[] rows =
-          request.selector.selectRows(
-              candidates, columns -> readRows(segment, chunk, candidates, columns));
-      if (rows.length == 0) {
-        continue;
-      }
-      long[] numbers =
-          ((LongVector) readRows(segment, chunk, rows, List.of(Column.LOAD_NUMBER)).getColumn(0))
-              .values();
-      for (int index = 0; index < rows.length; index++) {
-        positions.add(DeletedRows.computePosition(chunk, rows[index]));
-        rowCountsByLoad.addTo(numbers[index], 1);
-      }
-      if (valueBytes <= MAX_VALUE_BYTES) {
-        values.add(readRows(segment, chunk, rows, request.columns));
-        valueBytes += values.getLast().estimateCopyBytes(0, rows.length);
+            : IntStream.range(0, segment.getChunkCount()).toArray();
+    try (RowFinder finder =
+        new RowFinder(request.selector.filter(), task.getMemory(), task.getCancellation())) {
+      for (int chunk : chunks) {
+        ScanStatistics before = finder.getStatistics();
+        int[] candidates = finder.findRows(segment, chunk, request.deletedRows);
+        ScanStatistics after = finder.getStatistics();
+        // Keys or load numbers are read even where the synopses decide the filter.
+        long readRowCount = Math.max(after.rowsRead() - before.rowsRead(), candidates.length);
+        task.getAccount()
+            .addScanReads(
+                Long.signum(readRowCount), readRowCount, after.bytesRead() - before.bytesRead());
+        int[] rows =
+            request.selector.selectRows(
+                candidates, columns -> readRows(segment, chunk, candidates, columns));
+        if (rows.length == 0) {
+          continue;
+        }
+        long[] numbers =
+            ((LongVector) readRows(segment, chunk, rows, List.of(Column.LOAD_NUMBER)).getColumn(0))
+                .values();
+        for (int index = 0; index < rows.length; index++) {
+          matches.addRow(chunk, rows[index]);
+          rowCountsByLoad.addTo(numbers[index], 1);
+        }
+        if (valueBytes <= MAX_VALUE_BYTES) {
+          values.add(readRows(segment, chunk, rows, request.columns));
+          valueBytes += values.getLast().estimateCopyBytes(0, rows.length);
+        }
+        if (valueBytes > MAX_VALUE_BYTES) {
+          values.clear();
+        }
+        resultMemory.setBytes(matches.estimateBytes() + (values.isEmpty() ? 0 : valueBytes));
       }
     }
     return new Matches(
-        DeletedRows.ofPositions(positions.toIntArray()),
-        Map.copyOf(rowCountsByLoad),
-        valueBytes <= MAX_VALUE_BYTES ? values : null);
+        matches.build(), Map.copyOf(rowCountsByLoad), valueBytes <= MAX_VALUE_BYTES ? values : null);
   }
 
   private static Batch readRows(Segment segment, int chunk, int[] rows, List<Column> columns) {

@@ -30,6 +30,7 @@ public final class QueryContext {
   private final boolean pruningEnabled;
   private final boolean cacheEnabled;
   private final MemoryBudget memory;
+  private MemoryBudget sessionMemory;
   private final QueryStatistics statistics;
   private final Queue<String> notices = new ConcurrentLinkedQueue<>();
   private final Cancellation cancellation = new Cancellation();
@@ -61,6 +62,7 @@ public final class QueryContext {
     this.pruningEnabled = pruningEnabled;
     this.cacheEnabled = pruningEnabled && cacheEnabled;
     this.memory = memory;
+    sessionMemory = memory;
   }
 
   public boolean isPruningEnabled() {
@@ -73,6 +75,15 @@ public final class QueryContext {
 
   public MemoryBudget getMemory() {
     return memory;
+  }
+
+  /** Returns the budget for what outlives the statement; {@link #getMemory} without a session. */
+  public MemoryBudget getSessionMemory() {
+    return sessionMemory;
+  }
+
+  public void setSessionMemory(MemoryBudget budget) {
+    sessionMemory = budget;
   }
 
   /** Returns the statement's workload group and its use of this node. */

@@ -1,5 +1,6 @@
 package dev.skipline.planner.database;
 
+import java.util.stream.Stream;
 import dev.skipline.core.access.Rights;
 import dev.skipline.core.schema.Column;
 import java.util.List;
@@ -9,6 +10,6 @@ import org.jspecify.annotations.Nullable;
 public record VirtualTable(String schemaName, String name, List<Column> columns, RowSource source) {
   /** Produces the rows that {@code rights} allow. */
   public interface RowSource {
-    List<List<@Nullable Object>> listRows(Snapshot snapshot, Rights rights);
+    Stream<List<@Nullable Object>> streamRows(Snapshot snapshot, Rights rights);
   }
 }

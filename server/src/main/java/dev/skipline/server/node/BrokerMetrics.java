@@ -110,7 +110,7 @@ record BrokerMetrics(Broker broker, PostgresServer postgres, SessionManager sess
             .findFirst()
             .orElseThrow();
     List<Map<String, Object>> rows = new ArrayList<>();
-    for (List<@Nullable Object> values : table.source().listRows(snapshot, READER)) {
+    for (List<@Nullable Object> values : table.source().streamRows(snapshot, READER).toList()) {
       Map<String, Object> row = new HashMap<>();
       for (int index = 0; index < values.size(); index++) {
         Object value = values.get(index);

@@ -26,6 +26,23 @@ public record DeletedRows(byte[] bitmap) {
     return encodeBitmap(MutableRoaringBitmap.bitmapOf(positions));
   }
 
+  /** Collects rows in at most 8 KiB per chunk. */
+  public static final class Builder {
+    private final MutableRoaringBitmap positions = new MutableRoaringBitmap();
+
+    public void addRow(int chunk, int row) {
+      positions.add(computePosition(chunk, row));
+    }
+
+    public long estimateBytes() {
+      return positions.getLongSizeInBytes();
+    }
+
+    public DeletedRows build() {
+      return encodeBitmap(positions);
+    }
+  }
+
   private static DeletedRows encodeBitmap(MutableRoaringBitmap positions) {
     if (positions.isEmpty()) {
       return NONE;

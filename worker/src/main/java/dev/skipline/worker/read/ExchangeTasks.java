@@ -85,13 +85,6 @@ final class ExchangeTasks {
     this.spillSpace = spillSpace;
   }
 
-  /** Runs {@code work} with the cancellation, memory and CPU account of {@code task}. */
-  static <T> T callBound(NodeTask task, Supplier<T> work) {
-    Supplier<T> boundWork =
-        () -> task.getCancellation().callBound(() -> TaskMemory.callBound(task.getMemory(), work));
-    return CpuScheduler.getShared().callScheduled(task.getAccount(), boundWork);
-  }
-
   ReadProtocol.Body runFragment(
       ExchangeProtocol.FragmentTask request,
       NodeTask task,
@@ -235,8 +228,7 @@ final class ExchangeTasks {
         threads,
         _ ->
             RpcServer.runBlocking(() ->
-                callBound(
-                    task,
+                task.callScheduled(
                     () -> {
                       work.run();
                       return Empty.INSTANCE;

@@ -289,7 +289,7 @@ public final class ReadService implements AutoCloseable {
 
   /** Runs {@code work} on a thread of its own, with the cancellation and memory of {@code task}. */
   private CompletableFuture<Reply> runTask(NodeTask task, Supplier<Body> work) {
-    return RpcServer.runBlocking(() -> createReply(task, ExchangeTasks.callBound(task, work)));
+    return RpcServer.runBlocking(() -> createReply(task, task.callScheduled(work)));
   }
 
   @Override

@@ -70,8 +70,7 @@ class ExchangeTasksTest {
         (request, task) ->
             RpcServer.runBlocking(() -> {
               var body =
-                  ExchangeTasks.callBound(
-                      task,
+                  task.callScheduled(
                       () ->
                           tasks.runFragment(
                               request, task, (_, _) -> fail("the task has no keyed scan")));
