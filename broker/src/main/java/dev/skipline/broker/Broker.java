@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.broker.admission.Admission;
 import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.Router;
@@ -84,6 +85,10 @@ public final class Broker implements Database, AutoCloseable {
   /** Begins to clear the caches and redact the statements of {@code sessions} for each erasure. */
   public void followErasures(SessionManager sessions) {
     erasures.start(sessions);
+  }
+
+  Admission getAdmission() {
+    return storage.getRouter().getAdmission();
   }
 
   public BrokerPeers getPeers() {

@@ -181,6 +181,33 @@ class SecuredClusterTest {
     }
   }
 
+  @Test
+  void closesIdleTransactionsThatHaveChanges() throws Exception {
+    cluster.executeSql("CREATE TABLE drafts AS SELECT generate_series(1, 5) AS id");
+    try (Connection inserting = cluster.connect("broker-3");
+        Connection deleting = cluster.connect("broker-3");
+        Connection defining = cluster.connect("broker-3");
+        Connection reverted = cluster.connect("broker-3");
+        Connection observer = cluster.connect("broker-3")) {
+      TestCluster.executeSql(
+          reverted, "BEGIN; SAVEPOINT empty; INSERT INTO drafts VALUES (7); ROLLBACK TO empty");
+      TestCluster.executeSql(inserting, "BEGIN; INSERT INTO drafts VALUES (6)");
+      TestCluster.executeSql(deleting, "BEGIN; DELETE FROM drafts WHERE id = 1");
+      TestCluster.executeSql(defining, "BEGIN; CREATE TABLE draft_copy AS SELECT 1 AS id");
+      for (Connection stalled : List.of(inserting, deleting, defining)) {
+        String query =
+            "SELECT 1 FROM pg_stat_activity WHERE pid = "
+                + stalled.unwrap(PGConnection.class).getBackendPID();
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> TestCluster.queryRows(observer, query).isEmpty());
+        assertThat(stalled.isValid(60)).isFalse();
+      }
+      assertThat(TestCluster.queryRows(reverted, "SELECT sum(id) FROM drafts"))
+          .containsExactly("15");
+    }
+  }
+
   /** The broker frees a session's slot shortly after its client has closed it. */
   private static Connection awaitConnection() {
     return await()
