@@ -339,6 +339,22 @@ class BrokerMemoryTest {
     assertThat(copy.endCopy()).isEqualTo(1);
   }
 
+  @Test
+  void stagedAndTemporaryDefinitionsAreCharged() throws Exception {
+    String columns = joinItems(1600, ", ", i -> "c".repeat(250) + i + " int");
+    Connection session = connect();
+    for (String kind : List.of("", "TEMPORARY")) {
+      executeSql(session, "BEGIN");
+      for (int table = 0; table < 8; table++) {
+        executeSql(session, "CREATE %s TABLE staged%d (%s)".formatted(kind, table, columns));
+      }
+      executeSql(session, kind.isEmpty() ? "SELECT 1" : "COMMIT");
+      assertThat(cluster.readReservedBytes()).isGreaterThan(8 * 1600 * 250);
+      executeSql(session, kind.isEmpty() ? "ROLLBACK" : "DISCARD TEMP");
+      cluster.waitUntilReservedBelow(1 << 20);
+    }
+  }
+
   /** Returns the SQLSTATE of {@code sql} in each of {@code clientCount} sessions. */
   private List<String> runConcurrently(int clientCount, String sql) throws Exception {
     List<Callable<String>> clients = new ArrayList<>();
