@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the statements of one session, and connects them to it and to its broker. */
@@ -31,8 +32,12 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
   private final SqlSession session;
   private final SessionManager manager;
   private final Transaction transaction;
+  private final UnaryOperator<SharedSnapshot> snapshotChooser;
 
-  SessionStatements(SqlSession session, Transaction transaction) {
+  /** {@code snapshotChooser} implements {@link #chooseSnapshot}. */
+  SessionStatements(
+      SqlSession session, Transaction transaction, UnaryOperator<SharedSnapshot> snapshotChooser) {
+    this.snapshotChooser = snapshotChooser;
     this.session = session;
     manager = session.manager;
     this.transaction = transaction;
@@ -83,7 +88,7 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
 
   @Override
   public SharedSnapshot chooseSnapshot(SharedSnapshot latest) {
-    return transaction.chooseSnapshot(latest);
+    return snapshotChooser.apply(latest);
   }
 
   @Override
