@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.broker.admission.Admission;
 import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.ResultCache;
@@ -136,12 +137,12 @@ public final class Broker implements Database, AutoCloseable {
 
   @Override
   public void changeSchema(SchemaChange change, QueryContext context) {
-    openSession(_ -> {}).changeSchema(change, context);
+    openSession(_ -> {}, context.getMemory()).changeSchema(change, context);
   }
 
   @Override
-  public SessionDatabase openSession(Consumer<SqlException> terminateSession) {
-    SessionCatalog view = new SessionCatalog(catalog, terminateSession);
+  public SessionDatabase openSession(Consumer<SqlException> terminateSession, MemoryBudget memory) {
+    SessionCatalog view = new SessionCatalog(catalog, terminateSession, memory);
     return new BrokerSession(this, view, loads.withCatalog(view));
   }
 

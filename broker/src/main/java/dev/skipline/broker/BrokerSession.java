@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.broker.admission.WorkCost;
 import dev.skipline.broker.admission.Permit;
 import dev.skipline.broker.admission.Admission;
@@ -46,8 +47,8 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
-  public SessionDatabase openSession(Consumer<SqlException> terminateSession) {
-    return broker.openSession(terminateSession);
+  public SessionDatabase openSession(Consumer<SqlException> terminateSession, MemoryBudget memory) {
+    return broker.openSession(terminateSession, memory);
   }
 
   @Override

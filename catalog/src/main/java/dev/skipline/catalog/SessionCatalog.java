@@ -1,5 +1,6 @@
 package dev.skipline.catalog;
 
+import dev.skipline.core.memory.MemoryBudget;
 import static dev.skipline.catalog.state.TransactionRules.countRows;
 import static java.util.Objects.requireNonNullElse;
 
@@ -55,6 +56,7 @@ public final class SessionCatalog implements Catalog {
   private final List<TransactionStep> steps = new ArrayList<>();
   private final Map<Long, Copy> copiesByTable = new HashMap<>();
   private final Map<Long, User> temporaryOwners = new HashMap<>();
+  private final StagingMemory memory;
   private TemporaryTables temporaryTables = TemporaryTables.EMPTY;
   private @Nullable View view;
 
@@ -62,7 +64,9 @@ public final class SessionCatalog implements Catalog {
   private volatile @Nullable Long stagingVersion;
 
   /** {@code terminateSession} is called when the files of a temporary table have expired. */
-  public SessionCatalog(CatalogClient client, Consumer<SqlException> terminateSession) {
+  public SessionCatalog(
+      CatalogClient client, Consumer<SqlException> terminateSession, MemoryBudget budget) {
+    memory = new StagingMemory(budget);
     this.terminateSession = terminateSession;
     this.client = client;
   }
@@ -373,6 +377,7 @@ public final class SessionCatalog implements Catalog {
     if (step.isTemporary()) {
       var _ = TemporaryTables.extractTables(state);
     }
+    memory.addStep(step.command());
     steps.add(step);
     view = new View(base, state);
   }
@@ -492,6 +497,7 @@ public final class SessionCatalog implements Catalog {
     steps.clear();
     copiesByTable.clear();
     temporaryTables = remainingTables;
+    memory.finishTransaction(remainingTables);
     temporaryOwners.keySet().retainAll(remainingTables.loads().keySet());
     view = null;
     writeIds.forEach(this::abortWrite);
@@ -505,6 +511,7 @@ public final class SessionCatalog implements Catalog {
     if (!discarded.isEmpty()) {
       collectWriteIds(discarded).forEach(client::abortWrite);
       discarded.clear();
+      memory.rollBackSteps(stepCount);
       view = null;
     }
   }
@@ -512,6 +519,7 @@ public final class SessionCatalog implements Catalog {
   public synchronized void dropTemporaryTables() {
     temporaryTables.writeIds().forEach(client::abortWrite);
     temporaryTables = TemporaryTables.EMPTY;
+    memory.dropTemporaryTables();
     view = null;
   }
 }

@@ -82,6 +82,9 @@ public interface Session extends AutoCloseable {
   /** Whether a cursor or a REPEATABLE READ transaction keeps files from being deleted. */
   boolean holdsSnapshot();
 
+  /** Whether the transaction has changed rows or definitions, which may delay other work. */
+  boolean hasUncommittedChange();
+
   /** Returns null if DECLARE has made no cursor of this name. */
   @Nullable StatementDescription describeCursor(String name);
 

@@ -151,6 +151,7 @@ public final class SessionControl implements MemoryHolder {
   }
 
   void addStatement(RunningStatement statement) {
+    statement.getContext().setSessionMemory(memory);
     openStatements.add(statement);
     try {
       throwIfStopped();

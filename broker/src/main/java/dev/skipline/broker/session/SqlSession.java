@@ -92,7 +92,7 @@ final class SqlSession implements Session {
     control = new SessionControl(manager);
     activity = new SessionActivity(settings);
     cursors = new SessionCursors(control::suspendResults);
-    database = manager.database.openSession(control::terminateSession);
+    database = manager.database.openSession(control::terminateSession, control.getMemory());
     this.transaction = new Transaction(settings, cursors, database);
     statements = new SessionStatements(this, transaction, transaction::chooseSnapshot);
   }
@@ -165,6 +165,11 @@ final class SqlSession implements Session {
   @Override
   public boolean holdsSnapshot() {
     return !cursors.isEmpty() || transaction.hasSnapshot();
+  }
+
+  @Override
+  public boolean hasUncommittedChange() {
+    return transaction.hasPendingChange();
   }
 
   /** Implements {@code set_config}, which takes effect with the next statement. */

@@ -265,7 +265,7 @@ final class InMemoryDatabase implements SessionDatabase {
   }
 
   @Override
-  public SessionDatabase openSession(Consumer<SqlException> terminateSession) {
+  public SessionDatabase openSession(Consumer<SqlException> terminateSession, MemoryBudget memory) {
     return this;
   }
 

@@ -21,8 +21,11 @@ final class BufferedLoad implements TableLoad {
   /** A statement uploads its rows whenever they have this size, which fits one split. */
   private static final int MAX_BUFFERED_BYTES = 7 << 20;
 
-  /** What a statement may leave behind, since no memory budget covers it. */
+  /** What a statement may leave behind, in the memory of its session. */
   private static final int MAX_IDLE_BYTES = 1 << 20;
+
+  /** The digests and report that a load keeps of each COPY, without its file name. */
+  private static final int INPUT_RECORD_BYTES = 512;
 
   private final DistributedLoad load;
   private final TableSchema schema;
@@ -31,6 +34,10 @@ final class BufferedLoad implements TableLoad {
   /** The rows that INSERT statements have reported, and that {@code load} has yet to report. */
   private long unsortedRowCount;
 
+  /** Covers the load between statements, from its first one on. */
+  private @Nullable MemoryReservation idleMemory;
+
+  private long inputRecordBytes;
   private boolean hasInput;
   private boolean isUsable = true;
 
@@ -66,6 +73,7 @@ final class BufferedLoad implements TableLoad {
         rowCount += batch.rowCount();
       }
       uploadRows(MAX_IDLE_BYTES, context);
+      chargeIdleMemory(context);
     }
     isUsable = true;
     return rowCount;
@@ -99,6 +107,14 @@ final class BufferedLoad implements TableLoad {
     unsortedRowCount -= Math.min(unsortedRowCount, sortedRowCount);
   }
 
+  /** The garbage collector may round an array of this size up to twice its capacity. */
+  private void chargeIdleMemory(QueryContext context) {
+    if (idleMemory == null) {
+      idleMemory = new MemoryReservation(context.getSessionMemory());
+    }
+    idleMemory.setBytes(2L * encoder.getCapacity() + inputRecordBytes);
+  }
+
   private void checkUsable() {
     if (!isUsable) {
       throw new SqlException(
@@ -110,6 +126,8 @@ final class BufferedLoad implements TableLoad {
   public void prepareInput(Map<String, String> options, QueryContext context) {
     checkUsable();
     uploadRows(1, context);
+    inputRecordBytes += INPUT_RECORD_BYTES + 2L * options.getOrDefault("file_name", "").length();
+    chargeIdleMemory(context);
     load.prepareInput(options, context);
   }
 
@@ -133,6 +151,9 @@ final class BufferedLoad implements TableLoad {
 
   @Override
   public void close() {
+    if (idleMemory != null) {
+      idleMemory.close();
+    }
     load.close();
   }
 }

@@ -74,6 +74,10 @@ final class RowEncoder {
     return buffer;
   }
 
+  int getCapacity() {
+    return buffer.capacity();
+  }
+
   int getByteCount() {
     return buffer.position() - HEADER.length;
   }

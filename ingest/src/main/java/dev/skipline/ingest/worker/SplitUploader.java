@@ -159,6 +159,8 @@ public final class SplitUploader implements AutoCloseable {
         totalBytes += splitBytes;
         TemporaryTables.checkInputSize(job.getSchema(), totalBytes);
         splitBytes = 0;
+        // No budget covers the buffer between two inputs.
+        buffer.trim();
         transfer = null;
         transferFailure = null;
       }

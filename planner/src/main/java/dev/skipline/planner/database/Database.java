@@ -1,5 +1,6 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
@@ -21,6 +22,9 @@ public interface Database {
   /** Commits {@code change}. For a new projection, returns once it is ready. */
   void changeSchema(SchemaChange change, QueryContext context);
 
-  /** Returns the view of a new session, which must end if its temporary tables expire. */
-  SessionDatabase openSession(Consumer<SqlException> terminateSession);
+  /**
+   * Returns the view of a new session, which must end if its temporary tables expire. Those and its
+   * staged changes are charged to {@code memory}.
+   */
+  SessionDatabase openSession(Consumer<SqlException> terminateSession, MemoryBudget memory);
 }

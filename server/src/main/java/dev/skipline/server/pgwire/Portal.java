@@ -90,10 +90,6 @@ final class Portal implements AutoCloseable {
     return heapBytes;
   }
 
-  boolean isLoad() {
-    return result instanceof StatementResult.CopyIn;
-  }
-
   long getStartNanos() {
     return startNanos;
   }

@@ -286,7 +286,7 @@ final class PostgresConnection implements Runnable {
     KeepAliveTuner keepAlive = new KeepAliveTuner(socket);
     while (true) {
       protocol.sendReadyForQuery();
-      keepAlive.setShortTimeout(protocol.hasUncommittedLoad());
+      keepAlive.setShortTimeout(opened.hasUncommittedChange());
       boolean isIdle = opened.getTransactionStatus() == TransactionStatus.IDLE;
       phase = isIdle ? Phase.IDLE : Phase.IDLE_IN_TRANSACTION;
       int type = reader.readHeader();

@@ -59,8 +59,7 @@ final class QueryProtocol implements AutoCloseable {
 
   private Map<String, String> reportedSettings = Map.of();
   private boolean isSkippingToSync;
-  private boolean hasUncommittedLoad;
-  private boolean holdsSnapshot;
+  private boolean isTransactionTracked;
 
   /** The text to which the position of an error in the current message refers. */
   private String currentSql = "";
@@ -182,28 +181,24 @@ final class QueryProtocol implements AutoCloseable {
     return parsed;
   }
 
-  boolean hasUncommittedLoad() {
-    return hasUncommittedLoad;
+  /** The stall timeout limits how long an idle client delays deletions of files and erasures. */
+  private void trackTransaction() {
+    if (isTransactionTracked != (session.holdsSnapshot() || session.hasUncommittedChange())) {
+      isTransactionTracked = !isTransactionTracked;
+      if (isTransactionTracked) {
+        stalls.beginStatement();
+      } else {
+        stalls.endStatement();
+      }
+    }
   }
 
   void sendReadyForQuery() throws IOException {
     TransactionStatus status = session.getTransactionStatus();
     if (status == TransactionStatus.IDLE) {
       portals.clear();
-      if (hasUncommittedLoad) {
-        hasUncommittedLoad = false;
-        stalls.endStatement();
-      }
     }
-    // The stall timeout limits how long an idle client keeps files from being deleted.
-    if (holdsSnapshot != session.holdsSnapshot()) {
-      holdsSnapshot = !holdsSnapshot;
-      if (holdsSnapshot) {
-        stalls.beginStatement();
-      } else {
-        stalls.endStatement();
-      }
-    }
+    trackTransaction();
     Map<String, String> settings = session.getReportedSettings();
     if (!settings.equals(reportedSettings)) {
       for (Map.Entry<String, String> setting : settings.entrySet()) {
@@ -463,11 +458,7 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private void completeCommand(Portal portal, String tag) throws IOException {
-    if (portal.isLoad() && !hasUncommittedLoad) {
-      // A COPY stays unfinished until its transaction ends.
-      hasUncommittedLoad = true;
-      stalls.beginStatement();
-    }
+    trackTransaction();
     metrics.recordSuccess(portal.getStartNanos());
     writer.writeCommandComplete(tag);
   }
