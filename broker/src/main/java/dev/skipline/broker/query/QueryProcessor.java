@@ -325,7 +325,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     ComputedTable computed = environment.getComputedTables().get(name);
     if (computed != null) {
       return new NamedRelation.Computed(
-          name, computed.columns(), reader -> readComputedTable(computed, reader));
+          name, computed.columns(), reader -> computed.readRows(this, reader, getMemory()));
     }
     Namespace namespace = snapshot.getNamespace();
     if (!name.isStorable(namespace)) {
@@ -395,14 +395,6 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   @Override
   public void markRestricted() {
     statement.getContext().getStatistics().markRestricted();
-  }
-
-  private Batch readComputedTable(ComputedTable table, Rights reader) {
-    Batch rows =
-        RowCollector.buildBatch(
-            Lists.transform(table.columns(), Column::type), table.source().apply(this, reader));
-    TaskMemory.retainBytes(rows.estimateBytes());
-    return rows;
   }
 
   @Override
