@@ -8,8 +8,12 @@ hundred open transactions with under 1 MiB of INSERT rows each, and about 45 COP
 | A computed table was first a list of boxed rows. Only the finished batch was charged. | All sources, `system` tables included, are streams. `ComputedTable.readRows` charges every 256 rows. A statement's map of relations is charged too. |
 | `BufferedLoad` kept rows between statements, and `SplitUploader` its message buffer. | The session's budget covers the rows, at twice the buffer's capacity, since collectors round large arrays up. The message buffer is dropped after each split. |
 | `InputBlockReader` grew to 16 MiB under a fixed reservation of 2 MiB. | It charges each growth to the statement, in the text, CSV and binary formats. |
+| Found by reading: the staged changes of a transaction, the definitions of temporary tables, and the file names of a load's inputs. | The session's budget covers them (`StagingMemory`, `BufferedLoad`). |
 
 `UnpooledBudgetTest` lists each budget that belongs to no pool, with what bounds it instead. It cannot see an allocation that uses no budget.
+
+Still uncharged: the one pending definition and the settings of a session, replies until their receiver has decoded them, and the deletion
+vectors that a rewrite fetches for its sources. None is known to exhaust a heap.
 
 ## Not chosen
 
@@ -18,8 +22,8 @@ hundred open transactions with under 1 MiB of INSERT rows each, and about 45 COP
 
 ## Tests and cost
 
-`BrokerMemoryTest.concurrentReadsOfALargeComputedTableEndNoNode`, `bufferedInsertRowsAreChargedUntilTheirTransactionEnds` and
-`unfinishedCopyRowIsCharged` failed without the fix. Cases: `limits/computed_table_rows_exhaust_broker_heap`,
+`BrokerMemoryTest.concurrentReadsOfALargeComputedTableEndNoNode`, `bufferedInsertRowsAreChargedUntilTheirTransactionEnds`,
+`stagedAndTemporaryDefinitionsAreCharged` and `unfinishedCopyRowIsCharged` failed without the fix. Cases: `limits/computed_table_rows_exhaust_broker_heap`,
 `limits/uncharged_insert_buffers_exhaust_broker_heap` and `limits/unfinished_copy_rows_exhaust_broker_heap`.
 
 On a full broker, such statements fail with `53000`, and an idle session with buffered rows may be closed. A computed table is copied once more.
