@@ -7,7 +7,6 @@ import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.core.type.Timestamps;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -74,7 +74,7 @@ final class OverwriteEditor {
           && Math.max(load.loadVersion(), load.restoreVersion()) > request.snapshotVersion()) {
         throw RangeOverwrite.createConflictError(load.loadId());
       }
-      if (mayLackRows(load, range)
+      if (OverwriteRules.mayLackRows(table, load, range)
           && (repetition == null || repetition.loadNumbers().contains(load.loadNumber()))) {
         daysByLoad.putIfAbsent(load.loadNumber(), Set.of());
       }
@@ -106,20 +106,6 @@ final class OverwriteEditor {
                   : history);
     }
     removals.addRemoval(Removal.Kind.OVERWRITE, table.schema(), List.of(), retained);
-  }
-
-  /** Returns whether a resend of {@code load} may add lost or expired rows to {@code range}. */
-  private boolean mayLackRows(LoadRecord load, TimeRange range) {
-    long unitMicros = LoadOrigin.getTimeUnitMicros(table.schema());
-    LoadOrigin origin = load.origin();
-    Long firstTime = origin == null ? null : origin.firstTime();
-    Long lastTime = origin == null ? null : origin.lastTime();
-    return !load.removed()
-        && (firstTime == null || firstTime / unitMicros < range.end())
-        && (lastTime == null || lastTime / unitMicros >= range.start())
-        && (load.incomplete()
-            || load.lacksRows(
-                table, Math.floorDiv(range.start() * unitMicros, Timestamps.MICROS_PER_DAY)));
   }
 
   /** Fails if a part with rows to overwrite was added after the commit's plan. */
@@ -207,6 +193,18 @@ final class OverwriteEditor {
       removals.addRemoval(Removal.Kind.DROP_LOAD, table.schema(), successors, successorParts);
     }
 
+    if (editor.previous.featureLevel() >= LoadRecord.FEATURE_LEVEL) {
+      Map<Long, Integer> expiredDays = OverwriteRules.findExpiredDays(editor.previous, restoration);
+      LoadEditor.updateLoads(
+          editor,
+          commit.tableId(),
+          expiredDays.keySet(),
+          load -> {
+            Map<Long, Integer> lastDays = new TreeMap<>(load.expiredStrayDays());
+            lastDays.merge(0L, requireNonNull(expiredDays.get(load.loadNumber())), Math::max);
+            return load.withExpiredStrayDays(lastDays);
+          });
+    }
     Map<Long, Set<Integer>> daysByLoad = groupDaysByLoad(restoration.listSources());
     LoadEditor.updateLoads(
         editor,

@@ -33,6 +33,8 @@ class InputGathererTest {
             List.of(),
             needsConfirmation,
             null,
+            false,
+            false,
             false);
     return new GatherRequest(List.of("load"), index, 2, input, List.of(), 5000L, 0);
   }
