@@ -33,7 +33,7 @@ Other members of the kind:
 - The rows that an overwrite, `DROP LOAD` or restore copies do not count toward `max_rows_read`. Their number depends on compaction, so a
   limit would fail the same hourly load on some days only.
 
-Wrong guess: `n % 7 = 7` was to read every row in the test, but pruning rules it out, for SELECT too.
+Wrong guess: a condition on an integer that no row meets, such as `n % 7 = 7`, was to read every row in the test. It reads none, in SELECT too.
 
 ## Tests and cost
 

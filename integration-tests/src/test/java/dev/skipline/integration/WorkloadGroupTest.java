@@ -141,7 +141,7 @@ class WorkloadGroupTest {
       for (String sql :
           List.of(
               "DELETE FROM serials WHERE n % 7 = 0",
-              "DELETE FROM serials WHERE n::bigint * n % 7 = 3",
+              "DELETE FROM serials WHERE n % 1000 = 0",
               "DELETE FROM serials",
               "CREATE INDEX serials_n ON serials (n)",
               "CREATE MATERIALIZED VIEW serial_sum AS SELECT sum(n) FROM serials")) {
