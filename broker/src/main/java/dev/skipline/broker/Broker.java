@@ -1,6 +1,5 @@
 package dev.skipline.broker;
 
-import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.broker.admission.Admission;
 import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.ResultCache;
@@ -16,6 +15,7 @@ import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;

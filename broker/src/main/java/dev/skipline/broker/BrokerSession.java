@@ -1,12 +1,12 @@
 package dev.skipline.broker;
 
-import dev.skipline.core.memory.MemoryBudget;
-import dev.skipline.broker.admission.WorkCost;
-import dev.skipline.broker.admission.Permit;
 import dev.skipline.broker.admission.Admission;
+import dev.skipline.broker.admission.Permit;
+import dev.skipline.broker.admission.WorkCost;
 import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;

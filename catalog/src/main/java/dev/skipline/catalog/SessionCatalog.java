@@ -1,6 +1,5 @@
 package dev.skipline.catalog;
 
-import dev.skipline.core.memory.MemoryBudget;
 import static dev.skipline.catalog.state.TransactionRules.countRows;
 import static java.util.Objects.requireNonNullElse;
 
@@ -15,6 +14,7 @@ import dev.skipline.catalog.state.ResolvedNames;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;

@@ -1,8 +1,8 @@
 package dev.skipline.formats;
 
-import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.task.TaskMemory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;

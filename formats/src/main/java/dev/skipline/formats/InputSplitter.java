@@ -1,12 +1,12 @@
 package dev.skipline.formats;
 
-import dev.skipline.core.task.TaskMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.task.TaskMemory;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,37 +46,39 @@ public final class InputSplitter {
       InputReport report,
       SplitSink sink)
       throws IOException {
-    TaskMemory.callBound(memory, () -> {
-    try {
-      switch (options.format()) {
-        case PARQUET ->
-            new ParquetSplitter(columns, options, memory, report, sink)
-                .splitFile(input, footer, scratchDirectory);
-        case BINARY -> BinarySplitter.splitRecords(input, columns, options, report, sink);
-        case CSV, TEXT ->
-            TextSplitter.splitRecords(
-                openText(input, observeDecompressed, options, memory),
-                columns,
-                options,
-                report,
-                sink);
-      }
-    } catch (EOFException _) {
-      throw InputErrors.createFileError(options.fileName(), "the file is truncated");
+    TaskMemory.callBound(
+        memory,
+        () -> {
+          try {
+            switch (options.format()) {
+              case PARQUET ->
+                  new ParquetSplitter(columns, options, memory, report, sink)
+                      .splitFile(input, footer, scratchDirectory);
+              case BINARY -> BinarySplitter.splitRecords(input, columns, options, report, sink);
+              case CSV, TEXT ->
+                  TextSplitter.splitRecords(
+                      openText(input, observeDecompressed, options, memory),
+                      columns,
+                      options,
+                      report,
+                      sink);
+            }
+          } catch (EOFException _) {
+            throw InputErrors.createFileError(options.fileName(), "the file is truncated");
 
-    } catch (CharacterCodingException _) {
-      throw SqlException.of(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "%s: invalid byte sequence for the file's encoding",
-          options.fileName());
-    } catch (IOException failure) {
-      throw new SqlException(
-          SqlState.IO_ERROR,
-          options.fileName() + ": cannot read the input: " + failure.getMessage(),
-          failure);
-    }
-    return null;
-    });
+          } catch (CharacterCodingException _) {
+            throw SqlException.of(
+                SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                "%s: invalid byte sequence for the file's encoding",
+                options.fileName());
+          } catch (IOException failure) {
+            throw new SqlException(
+                SqlState.IO_ERROR,
+                options.fileName() + ": cannot read the input: " + failure.getMessage(),
+                failure);
+          }
+          return null;
+        });
   }
 
   /** Reads the copy of the Parquet footer that the footer_length option announces. */

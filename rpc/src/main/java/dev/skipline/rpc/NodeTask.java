@@ -1,14 +1,14 @@
 package dev.skipline.rpc;
 
-import java.util.function.Supplier;
-import dev.skipline.core.task.TaskMemory;
-import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.TaskContext;
+import dev.skipline.core.task.TaskMemory;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a query on this node, or a result that the query keeps here. Thread-safe. */
@@ -53,7 +53,8 @@ public final class NodeTask implements AutoCloseable {
   /** Runs {@code work} on the calling thread with this task's turns, cancellation and memory. */
   public <T> T callScheduled(Supplier<T> work) {
     return CpuScheduler.getShared()
-        .callScheduled(account, () -> cancellation.callBound(() -> TaskMemory.callBound(memory, work)));
+        .callScheduled(
+            account, () -> cancellation.callBound(() -> TaskMemory.callBound(memory, work)));
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.skipline.broker.pgcatalog;
 
-import dev.skipline.core.task.TaskMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.View;
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;

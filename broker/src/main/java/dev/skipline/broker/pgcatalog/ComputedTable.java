@@ -1,19 +1,19 @@
 package dev.skipline.broker.pgcatalog;
 
-import dev.skipline.core.task.Cancellation;
-import dev.skipline.engine.operator.RowCollector;
-import dev.skipline.engine.spill.RowBuffer;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.core.memory.MemoryBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import dev.skipline.core.access.Rights;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.engine.spill.RowBuffer;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlParser;

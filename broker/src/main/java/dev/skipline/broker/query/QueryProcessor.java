@@ -1,7 +1,6 @@
 package dev.skipline.broker.query;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.CatalogFunctions;
 import dev.skipline.broker.pgcatalog.CatalogObjects;
 import dev.skipline.broker.pgcatalog.CatalogSession;
@@ -26,11 +25,9 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.View;
 import dev.skipline.core.schema.WorkloadSettings;
-import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
-import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.spill.SpillSpace;

@@ -1,9 +1,9 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.engine.plan.ScanStatistics;
-import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.storage.disk.DiskAccount;
 import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.segment.MembershipProbe;

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.rewrite;
 
-import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.Commit;
@@ -10,6 +9,7 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.Table;

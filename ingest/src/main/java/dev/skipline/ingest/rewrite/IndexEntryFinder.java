@@ -1,10 +1,10 @@
 package dev.skipline.ingest.rewrite;
 
-import dev.skipline.core.memory.MemoryBudget;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.rewrite;
 
-import dev.skipline.core.memory.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -8,6 +7,7 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.ingest.worker.PartFiles;
@@ -353,7 +353,8 @@ public final class RowDeleter {
       IndexEntryFinder finder = new IndexEntryFinder(table.schema(), index, parts);
       matches.forEach(found ->
           requireNonNull(found.values()).forEach(rows -> finder.addRows(rows, indexedColumns)));
-      Map<FileId, DeletedRows> rowsBySegment = finder.findEntries(matcher, this::getVector, taskMemory);
+      Map<FileId, DeletedRows> rowsBySegment =
+          finder.findEntries(matcher, this::getVector, taskMemory);
       if (rowsBySegment == null) {
         return;
       }

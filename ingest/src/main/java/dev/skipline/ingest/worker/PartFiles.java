@@ -1,12 +1,10 @@
 package dev.skipline.ingest.worker;
 
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import dev.skipline.core.task.Cancellation;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.RpcServer;
@@ -24,6 +22,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Reads what a rewrite must know of a stored part beyond the catalog's record, from the storage

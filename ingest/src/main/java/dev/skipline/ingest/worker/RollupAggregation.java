@@ -1,11 +1,8 @@
 package dev.skipline.ingest.worker;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.Semaphore;
-import java.time.Duration;
-import dev.skipline.core.task.Cancellation;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -13,6 +10,7 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
@@ -28,11 +26,13 @@ import dev.skipline.engine.vector.Vectors;
 import dev.skipline.formats.CodedColumn;
 import dev.skipline.formats.ColumnSource;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;

@@ -1,18 +1,17 @@
 package dev.skipline.ingest.worker;
 
-import java.nio.file.Path;
-import dev.skipline.engine.plan.ScanStatistics;
-import dev.skipline.core.memory.MemoryReservation;
-import dev.skipline.rpc.NodeTask;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.scan.RowFinder;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowSelector;
+import dev.skipline.rpc.NodeTask;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.RpcServer;
@@ -26,9 +25,9 @@ import dev.skipline.storage.segment.Segment;
 import dev.skipline.storage.synopsis.Pruner;
 import dev.skipline.storage.synopsis.Synopses;
 import dev.skipline.worker.store.FileStore;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -105,7 +104,9 @@ public final class RowMatcher {
   public Map<StoredFile, MatchRequest> planSearch(
       Part part, DeletionVector vector, RowSelector selector, List<Column> columns) {
     Map<StoredFile, MatchRequest> requests = new HashMap<>();
-    calls.callReplica(part.manifest(), PRUNE, new PruneRequest(part.manifest().id(), selector.filter()))
+    calls
+        .callReplica(
+            part.manifest(), PRUNE, new PruneRequest(part.manifest().id(), selector.filter()))
         .chunksBySegment
         .forEach((index, chunks) -> {
           StoredFile segment = part.segments().get(index);
@@ -230,7 +231,9 @@ public final class RowMatcher {
       }
     }
     return new Matches(
-        matches.build(), Map.copyOf(rowCountsByLoad), valueBytes <= MAX_VALUE_BYTES ? values : null);
+        matches.build(),
+        Map.copyOf(rowCountsByLoad),
+        valueBytes <= MAX_VALUE_BYTES ? values : null);
   }
 
   private static Batch readRows(Segment segment, int chunk, int[] rows, List<Column> columns) {

@@ -1,7 +1,7 @@
 package dev.skipline.planner.database;
 
-import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;

@@ -1,9 +1,9 @@
 package dev.skipline.planner.database;
 
-import java.util.stream.Stream;
 import dev.skipline.core.access.Rights;
 import dev.skipline.core.schema.Column;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table computed on the broker, such as a system table. Rows hold boxed values. */

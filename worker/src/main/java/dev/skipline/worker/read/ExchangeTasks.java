@@ -4,8 +4,6 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
-import dev.skipline.core.task.CpuScheduler;
-import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.KeyedScan;
 import dev.skipline.engine.aggregate.PartialMerger;
@@ -34,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Runs the tasks of {@link ExchangeProtocol} on a storage node. Each method blocks. */
 final class ExchangeTasks {
@@ -228,11 +225,10 @@ final class ExchangeTasks {
         threads,
         _ ->
             RpcServer.runBlocking(() ->
-                task.callScheduled(
-                    () -> {
-                      work.run();
-                      return Empty.INSTANCE;
-                    })));
+                task.callScheduled(() -> {
+                  work.run();
+                  return Empty.INSTANCE;
+                })));
     SqlException.joinFuture(CompletableFuture.allOf(threads));
   }
 

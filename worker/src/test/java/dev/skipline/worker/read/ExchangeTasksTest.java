@@ -70,10 +70,9 @@ class ExchangeTasksTest {
         (request, task) ->
             RpcServer.runBlocking(() -> {
               var body =
-                  task.callScheduled(
-                      () ->
-                          tasks.runFragment(
-                              request, task, (_, _) -> fail("the task has no keyed scan")));
+                  task.callScheduled(() ->
+                      tasks.runFragment(
+                          request, task, (_, _) -> fail("the task has no keyed scan")));
               return new Reply(
                   ReadProtocol.NodeLoad.UNKNOWN, ReadProtocol.Usage.of(task.getAccount()), body);
             }));
