@@ -1,7 +1,6 @@
 package dev.skipline.broker.query;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.CatalogFunctions;
 import dev.skipline.broker.pgcatalog.CatalogObjects;
 import dev.skipline.broker.pgcatalog.CatalogSession;
@@ -26,11 +25,9 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.View;
 import dev.skipline.core.schema.WorkloadSettings;
-import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
-import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.spill.SpillSpace;
@@ -326,7 +323,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     ComputedTable computed = environment.getComputedTables().get(name);
     if (computed != null) {
       return new NamedRelation.Computed(
-          name, computed.columns(), reader -> readComputedTable(computed, reader));
+          name, computed.columns(), reader -> computed.readRows(this, reader, getMemory()));
     }
     Namespace namespace = snapshot.getNamespace();
     if (!name.isStorable(namespace)) {
@@ -402,14 +399,6 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   @Override
   public void markRestricted() {
     statement.getContext().getStatistics().markRestricted();
-  }
-
-  private Batch readComputedTable(ComputedTable table, Rights reader) {
-    Batch rows =
-        RowCollector.buildBatch(
-            Lists.transform(table.columns(), Column::type), table.source().apply(this, reader));
-    TaskMemory.retainBytes(rows.estimateBytes());
-    return rows;
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.Table;
@@ -35,6 +36,10 @@ public final class Backfill {
       int projectionId,
       boolean throwsRollupError,
       QueryContext context) {
+    long rowCount =
+        catalog.getCachedState().getTable(tableId).getParts(Projection.BASE_ID).getRowCount();
+    context.getRowReadLimit().addAcceptedRows(rowCount);
+    context.getStatistics().addCount(QueryStatistics.Counter.ROWS_READ, rowCount);
     int failureCount = 0;
     while (true) {
       try (CatalogLease lease = catalog.readState()) {
