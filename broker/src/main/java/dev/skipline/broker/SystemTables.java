@@ -218,7 +218,21 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         .buildPublicTable("compaction", state -> state.tables().values().stream());
   }
 
+  /** Learned rollups count in the disk use, so it can reveal rows that a view hides. */
   private VirtualTable defineNodes() {
+    VirtualTable withDiskUse = defineNodes(true);
+    VirtualTable withoutDiskUse = defineNodes(false);
+    return new VirtualTable(
+        withDiskUse.schemaName(),
+        withDiskUse.name(),
+        withDiskUse.columns(),
+        (snapshot, rights) ->
+            (rights.hasPrivilege(User.Privilege.READ) ? withDiskUse : withoutDiskUse)
+                .source()
+                .streamRows(snapshot, rights));
+  }
+
+  private VirtualTable defineNodes(boolean showsDiskUse) {
     return new TableBuilder<NodeRow>()
         .addColumn("id", DataType.TEXT, row -> row.node().role() + "@" + row.node().address())
         .addColumn("role", DataType.TEXT, row -> row.node().role())
@@ -238,8 +252,11 @@ record SystemTables(CatalogClient catalog, FileClient files) {
             "cpu_utilization",
             DataType.DOUBLE,
             row -> row.readMetric(metrics -> metrics.cpuCores() / metrics.processorCount()))
-        .addColumn("stored_bytes", DataType.BIGINT, NodeRow::storedBytes)
-        .addColumn("usable_bytes", DataType.BIGINT, row -> row.readMetric(NodeMetrics::usableBytes))
+        .addColumn("stored_bytes", DataType.BIGINT, row -> showsDiskUse ? row.storedBytes() : null)
+        .addColumn(
+            "usable_bytes",
+            DataType.BIGINT,
+            row -> showsDiskUse ? row.readMetric(NodeMetrics::usableBytes) : null)
         .buildPublicTable(
             "nodes",
             state ->

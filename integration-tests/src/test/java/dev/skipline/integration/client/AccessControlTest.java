@@ -318,6 +318,16 @@ class AccessControlTest {
     }
   }
 
+  @Test
+  void diskUseNeedsTheReadPrivilege() throws Exception {
+    String sql =
+        "SELECT count(*) > 0, count(stored_bytes) > 0, count(usable_bytes) > 0 FROM system.nodes";
+    assertThat(cluster.queryRows(sql)).containsExactly("t|t|t");
+    try (Connection ann = connectAs("ann")) {
+      assertThat(queryRows(ann, sql)).containsExactly("t|f|f");
+    }
+  }
+
   private static String describeOutcome(Connection connection, String sql) {
     try {
       return queryRows(connection, sql).toString();

@@ -1,6 +1,7 @@
 package dev.skipline.integration.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -108,10 +109,9 @@ class GroupKeyDifferentialTest extends DifferentialTestBase {
     try (DifferentialSession session = openSession()) {
       session.createTable("merged_keys", "d date", "");
       session.loadCsv("merged_keys", "2020-01-05\n");
-      assertThat(
-              session.compareUnlessRefused(
-                  "SELECT d + 1, 1 + d FROM merged_keys GROUP BY GROUPING SETS ((d + 1), (1 + d))"))
-          .isTrue();
+      String sql = "SELECT d + 1, 1 + d FROM merged_keys GROUP BY GROUPING SETS ((d + 1), (1 + d))";
+      assertThatThrownBy(() -> session.querySkipline(sql))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000");
     }
   }
 

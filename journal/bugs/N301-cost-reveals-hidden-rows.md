@@ -1,0 +1,17 @@
+# N301: exact figures of cost reveal the rows that a view hides
+
+Found by a model, as a tester.
+
+- **Symptom.** With `max_rows_read = 1`, a filter on a view failed for a hidden value and succeeded for an absent one. The size of a learned rollup of a reader's expression showed in `system.nodes`.
+- **Cause.** Pruning and learning use all rows of the table.
+- **Fix.** `max_rows_read` is lifted for a statement that filters or joins the rows of a view that hides some, or aggregates a computed value of them. It still applies to plain reads and aggregates of such a view, and to views that hide only columns. The disk figures of `system.nodes` are NULL without `READ`.
+
+| Option | Why not |
+|---|---|
+| Charge all rows of the days in the time range | Every lookup through a view would exceed any useful limit. |
+| Charge the rows that match in the scan | Hidden rows match in an index, and below a join. |
+| Keep a limited reader's predicates above the view | As the first. |
+| Cancel only after a further second | A slow second subquery makes the channel exact again. |
+
+- **Tests:** `AccessControlTest.rowLimitDoesNotDistinguishAHiddenValueFromAnAbsentOne`, which was an expected failure, and `diskUseNeedsTheReadPrivilege`, which was not run without the fix.
+- **Cost:** for such statements only `max_statement_timeout` bounds the work. Their duration still depends on hidden rows, as in PostgreSQL.
