@@ -17,6 +17,7 @@ public final class InputReport {
   private final String fileName;
   private final List<String> notices = new ArrayList<>();
   private List<PartitionValue> partitionValues = List.of();
+  private String fieldMapping = "";
   private DecodeFindings findings = DecodeFindings.NONE;
   private boolean requiresDecimalPoint;
   private boolean refusesRepeatedHeaders;
@@ -41,6 +42,8 @@ public final class InputReport {
       }
     }
     partitionValues = values;
+    fieldMapping =
+        fileColumns.stream().map(column -> column.id() + " " + column.name()).toList().toString();
     String nullColumnNames =
         columns.stream()
             .filter(column -> !filledColumns.contains(column))
@@ -50,6 +53,19 @@ public final class InputReport {
       addNotice("filled missing columns with NULL: " + nullColumnNames);
     }
     return new InputContext(fileName, options.valueOptions(), values);
+  }
+
+  /** Describes the mapping by field indexes, which survives the renaming of a column. */
+  synchronized void setLayout(FieldLayout layout) {
+    fieldMapping = layout.columns().stream().map(Column::id).toList() + " " + layout.fieldIndexes();
+  }
+
+  /**
+   * Returns a text that differs for two readings of one input if a field went to another column.
+   * The catalog stores a hash of it, so its format must never change.
+   */
+  public synchronized String getFieldMapping() {
+    return fieldMapping;
   }
 
   /** Returns the values that the rows take from the input's path rather than from its bytes. */

@@ -41,6 +41,7 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
           "the header does not end within the first " + (reader.getLength() >> 20) + " MiB");
     }
     InputContext context = report.resolveColumns(columns, header.layout().columns(), options);
+    report.setLayout(header.layout());
     if (header.dialect().suggestsDecimalComma()) {
       report.requireDecimalPoint();
     }

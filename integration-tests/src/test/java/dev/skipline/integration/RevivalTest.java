@@ -13,7 +13,9 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -407,6 +409,48 @@ class RevivalTest {
     assertThat(sendLoad(table, new Request(Route.COPY, List.of(SECOND), "c", "b", false)))
         .isEqualTo("55000");
     assertThat(listRows(table)).hasSize(18);
+  }
+
+  @Test
+  void resendOfAnIncompleteLoadKeepsEachValueInItsColumn() throws Exception {
+    String rows = "%s,1,2\n%s,1,2\n".formatted(OLD_DAY, TODAY);
+    Path named = Files.writeString(directory.resolve("named.csv"), "day,a,b\n" + rows);
+    Path unnamed = Files.writeString(directory.resolve("unnamed.csv"), rows);
+    record Change(String table, Path file, String actions, boolean keepsColumns) {}
+    List<Change> changes =
+        List.of(
+            new Change("renamed", named, "RENAME a TO c", false),
+            new Change("migrated", named, "RENAME a TO c; ADD a int", false),
+            new Change("exchanged", named, "RENAME a TO c; RENAME b TO a; RENAME c TO b", false),
+            new Change("dropped", named, "DROP a", false),
+            new Change("shifted", unnamed, "DROP a, ADD c int", false),
+            new Change("positional", unnamed, "RENAME a TO c", true),
+            new Change("widened", named, "ALTER a TYPE bigint", true));
+    Map<Change, String[]> argumentsByChange = new HashMap<>();
+    for (Change change : changes) {
+      cluster.executeSql(
+          "CREATE TABLE %s (day date, a int, b int) WITH (time_column = 'day')"
+              .formatted(change.table));
+      String option = change.file.equals(named) ? "--ignore-extra-columns" : "--header=false";
+      argumentsByChange.put(change, new String[] {"--load-id=a", option, change.file.toString()});
+      runCommand(change.table, argumentsByChange.get(change)).assertSuccess();
+      setRetention(change.table, 10);
+    }
+    for (Change change : changes) {
+      cluster.waitUntilResult("SELECT count(*) FROM " + change.table, "1");
+      setRetention(change.table, 400);
+      for (String action : change.actions.split("; ", -1)) {
+        cluster.executeSql("ALTER TABLE " + change.table + " " + action);
+      }
+      String query = "SELECT * FROM %s WHERE day = '%s'".formatted(change.table, TODAY);
+      List<String> intactRows = cluster.queryRows(query);
+      CommandResult resend = runCommand(change.table, argumentsByChange.get(change));
+      assertThat(cluster.queryRows(query)).as(change.table).isEqualTo(intactRows);
+      assertThat(resend.errors().contains("55000"))
+          .as("%s", resend)
+          .isEqualTo(!change.keepsColumns);
+      assertThat(listIncompleteLoads(change.table)).hasSize(change.keepsColumns ? 0 : 1);
+    }
   }
 
   private static String createTable() throws Exception {

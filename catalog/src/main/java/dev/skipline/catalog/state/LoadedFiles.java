@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param coverage null below {@link LoadRecord#FEATURE_LEVEL}; see {@link LoadRecord#getCoverage}
  * @param sourceTableIds the tables that the queries of the load have read; null if there is none,
  *     or below that feature level
+ * @param mappingDigest covers the column that each field of its files went to; null if it has no
+ *     file, or below that feature level
  */
 public record LoadedFiles(
     String entries,
     String supersededEntries,
     @Nullable Coverage coverage,
-    @Nullable List<Long> sourceTableIds) {
+    @Nullable List<Long> sourceTableIds,
+    @Nullable String mappingDigest) {
   /** Which rows of a load come from an input with an entry. */
   public enum Coverage {
     @Tag(1)
@@ -50,16 +53,20 @@ public record LoadedFiles(
 
   /** Returns the record of a load from below {@link LoadRecord#FEATURE_LEVEL}. */
   public static LoadedFiles of(List<String> entries) {
-    return of(entries, null, List.of());
+    return of(entries, null, List.of(), null);
   }
 
   public static LoadedFiles of(
-      List<String> entries, @Nullable Coverage coverage, List<Long> sourceTableIds) {
+      List<String> entries,
+      @Nullable Coverage coverage,
+      List<Long> sourceTableIds,
+      @Nullable String mappingDigest) {
     return new LoadedFiles(
         String.join("", Iterables.limit(entries, MAX_FILE_COUNT)),
         "",
         coverage,
-        sourceTableIds.isEmpty() ? null : sourceTableIds);
+        sourceTableIds.isEmpty() ? null : sourceTableIds,
+        mappingDigest);
   }
 
   int countEntries() {
@@ -108,6 +115,7 @@ public record LoadedFiles(
         entries,
         String.join("", superseded),
         files == null ? null : files.coverage,
-        files == null ? null : files.sourceTableIds);
+        files == null ? null : files.sourceTableIds,
+        files == null ? null : files.mappingDigest);
   }
 }

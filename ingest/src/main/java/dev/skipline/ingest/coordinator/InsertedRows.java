@@ -83,6 +83,7 @@ final class InsertedRows {
         Map.of(),
         RowExtent.ofRowCount(rowCount),
         LoadedFiles.formatEntry(formatDigest("positions", sumByPosition), orderDigest),
+        null,
         null);
   }
 

@@ -4,6 +4,9 @@ import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.LoadedFiles.Coverage;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.formats.RowExtent;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import java.util.ArrayList;
@@ -77,6 +80,35 @@ record LoadContent(
         || (coverage == Coverage.ALL_FILES && sourceTableIds.equals(List.of(tableId)));
   }
 
+  /**
+   * Throws unless this content, which repeats {@code original}, puts each field into the same
+   * column. A resend releases the rows that it replaces, so nothing could restore their values.
+   */
+  void checkSameColumns(TableSchema schema, LoadRecord original) {
+    // Every change of a column takes an ID, and only an added column keeps its own.
+    int lastColumnId = original.lastColumnId();
+    long addedCount =
+        schema.columns().stream().filter(column -> column.id() > lastColumnId).count();
+    String mappingDigest = computeMappingDigest();
+    if (mappingDigest == null || lastColumnId + addedCount == schema.lastColumnId()) {
+      return;
+    }
+    LoadedFiles loadedFiles = original.files();
+    if (loadedFiles == null || !mappingDigest.equals(loadedFiles.mappingDigest())) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the columns of table \"%s\" have changed since load \"%s\", so its resend may put values into other columns; to read the files under the current columns, replace that load under another load ID (--replace)",
+          schema.name(),
+          original.loadId());
+    }
+  }
+
+  private @Nullable String computeMappingDigest() {
+    List<String> digests =
+        files.stream().map(FileDigest::mappingDigest).filter(Objects::nonNull).toList();
+    return digests.isEmpty() ? null : LoadDigests.sumDigests(digests);
+  }
+
   FileMatcher createMatcher() {
     return new FileMatcher(files, digests);
   }
@@ -94,7 +126,8 @@ record LoadContent(
       return LoadedFiles.of(
           entries,
           files.size() > LoadedFiles.MAX_FILE_COUNT ? Coverage.PARTIAL : coverage,
-          sourceTableIds);
+          sourceTableIds,
+          computeMappingDigest());
     }
     // Without a stored coverage, some entries could pass for all.
     return featureLevel < LoadedFiles.FEATURE_LEVEL

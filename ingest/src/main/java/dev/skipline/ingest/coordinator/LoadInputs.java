@@ -77,7 +77,8 @@ final class LoadInputs {
                 : content.computeEntry(List.of("/" + String.join("/", directories))),
             normalizedPartition.equals(partition)
                 ? null
-                : content.computeEntry(normalizedPartition));
+                : content.computeEntry(normalizedPartition),
+            DigestingStream.hashStrings(List.of(report.getFieldMapping())));
     pendingInputs.add(new PendingInput(report, isFile ? file : null));
   }
 

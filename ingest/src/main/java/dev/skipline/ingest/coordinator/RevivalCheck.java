@@ -59,6 +59,8 @@ final class RevivalCheck {
       }
       if (original.removed() || !load.matchesDigest(original.digest())) {
         checkRemovedContent(table.schema(), original);
+      } else if (original.isReloadedBy(load)) {
+        content.checkSameColumns(table.schema(), original);
       }
     }
     if (original != null || !commit.removedLoadIds().isEmpty() || commit.overwrite() != null) {
@@ -88,8 +90,7 @@ final class RevivalCheck {
    * where its digest differs although the client has sent the same.
    */
   private void checkRemovedContent(TableSchema schema, LoadRecord original) {
-    boolean mayHaveOtherColumns =
-        schema.history() != null || schema.lastColumnId() != original.lastColumnId();
+    boolean mayHaveOtherColumns = schema.lastColumnId() != original.lastColumnId();
     if (original.removed()
         && (content.coverage() == Coverage.ALL_FILES
             || (content.hasInsertedRows() && mayHaveUnknownRows(original, mayHaveOtherColumns)))) {

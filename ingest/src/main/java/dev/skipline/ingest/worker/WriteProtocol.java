@@ -311,6 +311,8 @@ public final class WriteProtocol {
    *     positions of their values instead of the columns.
    * @param valueEntry a third entry, which covers its partition values in the output format of
    *     their types; null if the directories have that format
+   * @param mappingDigest covers the column that each field went to; null for inserted rows, whose
+   *     entry covers that, and from a broker below protocol version 6
    */
   public record FileDigest(
       String name,
@@ -321,7 +323,8 @@ public final class WriteProtocol {
       Map<String, Integer> columnIdsByEarlierKey,
       @Nullable RowExtent extent,
       @Nullable String pathEntry,
-      @Nullable String valueEntry) {
+      @Nullable String valueEntry,
+      @Nullable String mappingDigest) {
     public FileDigest {
       columnIdsByEarlierKey = Objects.requireNonNullElse(columnIdsByEarlierKey, Map.of());
     }
@@ -336,7 +339,8 @@ public final class WriteProtocol {
           columnIdsByEarlierKey,
           newExtent,
           pathEntry,
-          valueEntry);
+          valueEntry,
+          mappingDigest);
     }
 
     /** Returns the entry that is the same for every spelling of its partition values. */

@@ -110,6 +110,7 @@ class FileMatcherTest {
         Map.of(),
         null,
         null,
+        null,
         null);
   }
 }

@@ -97,6 +97,7 @@ class UnrecognizedRerunTest {
         Map.of(),
         new RowExtent(rowCount, time, time, day, rowCount),
         null,
+        null,
         null);
   }
 }
