@@ -88,7 +88,7 @@ public record LoadedFiles(
   }
 
   LoadedFiles withoutSupersededEntries() {
-    return new LoadedFiles(entries, "", coverage, sourceTableIds);
+    return new LoadedFiles(entries, "", coverage, sourceTableIds, mappingDigest);
   }
 
   public List<String> listSupersededEntries() {
