@@ -17,6 +17,7 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.WideDecimals;
+import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.spill.SpillFile;
 import dev.skipline.planner.binder.AssignmentBinder;
@@ -24,10 +25,12 @@ import dev.skipline.planner.binder.BindContext;
 import dev.skipline.planner.binder.BoundQuery;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.TableLoad;
+import dev.skipline.sql.QueryBody;
 import dev.skipline.sql.SqlStatement;
 import dev.skipline.sql.TypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -92,10 +95,41 @@ public record InsertExecutor(
     authorizeLoad(table, columns, false, statement);
     Set<Long> sourceIds = insert.readsRelations() ? recordCopy(binder, parameters) : Set.of();
     long rowCount =
-        appendQueryRows(table, listTargets(insert, table), binder, parameters, sourceIds);
+        insert.query().body() instanceof QueryBody.Values && !insert.readsRelations()
+            ? appendValues(table, listTargets(insert, table), binder, parameters)
+            : appendQueryRows(table, listTargets(insert, table), binder, parameters, sourceIds);
     transaction.addInsertTarget(insert.table());
     processor.addLoadTarget(insert.table(), table);
     return "INSERT 0 " + rowCount;
+  }
+
+  /**
+   * Checks the first batch before the statement joins its load, which cannot discard an input. A
+   * driver can then roll back a refused row to its savepoint.
+   */
+  private long appendValues(
+      TableSchema table,
+      List<Column> targets,
+      Function<BindContext, BoundQuery> binder,
+      List<Constant> parameters) {
+    QueryProcessor.PlannedQuery query = processor.planQuery(binder, parameters);
+    List<Column> columns = targets.subList(0, query.columns().size());
+    try (BatchCursor rows = query.openCursor()) {
+      Batch first = rows.readBatch();
+      if (first == null) {
+        return appendRows(table, columns, () -> BatchCursor.of(List.of()), Set.of());
+      }
+      List<Integer> columnIds = columns.stream().map(Column::id).toList();
+      for (Column column : table.columns()) {
+        if (column.rejectsNulls()) {
+          int index = columnIds.indexOf(column.id());
+          table.checkNotNull(column, index < 0 ? null : first.getColumn(index), first.rowCount());
+        }
+      }
+      Iterator<Batch> checked = List.of(first).iterator();
+      BatchCursor allRows = () -> checked.hasNext() ? checked.next() : rows.readBatch();
+      return appendRows(table, columns, () -> allRows, Set.of());
+    }
   }
 
   /** Returns the IDs of the stored tables that the query reads. */
