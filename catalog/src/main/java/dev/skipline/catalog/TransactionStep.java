@@ -14,15 +14,16 @@ import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 
 /**
  * An uncommitted change of a session.
  *
- * @param checks the preconditions that {@code command} does not have itself
+ * @param rowChecks the preconditions on the committed state, before the transaction's first step
+ * @param checks the other preconditions that {@code command} does not have itself
  * @param isTemporary whether it changes a temporary table, so that it is never submitted
  */
 record TransactionStep(
+    List<CatalogCommand.CheckRows> rowChecks,
     List<CatalogCommand> checks,
     CatalogCommand command,
     List<Authorization> authorizations,
@@ -39,31 +40,21 @@ record TransactionStep(
         .toList();
   }
 
-  /**
-   * Returns the preconditions of {@code change}, which leads from {@code before} to {@code after}.
-   * Later steps rely on its column IDs.
-   *
-   * @param createDiscardCheck returns the precondition for a table that loses data
-   */
-  static List<CatalogCommand> createChecks(
-      SchemaChange change,
-      CatalogState before,
-      CatalogState after,
-      Function<TableSchema, CatalogCommand.CheckTable> createDiscardCheck) {
-    List<CatalogCommand> checks = new ArrayList<>();
-    for (TableSchema table : listChangedTables(before, after)) {
-      Table changed = after.findTable(table.id());
-      boolean discardsData =
-          changed == null
-              || isTruncation(change)
-              || !Lists.transform(changed.schema().columns(), Column::id)
-                  .containsAll(Lists.transform(table.columns(), Column::id));
-      checks.add(
-          discardsData
-              ? createDiscardCheck.apply(table)
-              : new CatalogCommand.CheckTable(table.id(), table.epoch(), null, null));
-    }
-    return checks;
+  /** Returns the preconditions on the definitions of {@code changedTables}, for later steps. */
+  static List<CatalogCommand> createChecks(List<TableSchema> changedTables) {
+    return changedTables.stream()
+        .<CatalogCommand>map(
+            table -> new CatalogCommand.CheckTable(table.id(), table.epoch(), null, null))
+        .toList();
+  }
+
+  /** Whether {@code change} discards all rows or a column of {@code table}, which it changes. */
+  static boolean discardsData(SchemaChange change, TableSchema table, CatalogState after) {
+    Table changed = after.findTable(table.id());
+    return changed == null
+        || isTruncation(change)
+        || !Lists.transform(changed.schema().columns(), Column::id)
+            .containsAll(Lists.transform(table.columns(), Column::id));
   }
 
   private static boolean isTruncation(SchemaChange change) {

@@ -124,7 +124,9 @@ public final class DeleteExecutor {
       stageErasure(statement, transaction);
     }
     long rowCount = stageDeletion(parameters, context, transaction);
-    statement.getDatabase().checkMove(table);
+    if (rowCount == 0) {
+      statement.getDatabase().checkMove(table);
+    }
     statement.addRows(rowCount);
     return rowCount;
   }

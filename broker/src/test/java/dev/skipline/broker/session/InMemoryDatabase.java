@@ -302,7 +302,10 @@ final class InMemoryDatabase implements SessionDatabase {
   }
 
   @Override
-  public void recordCopy(Table table, long loadVersion) {
+  public void checkMissingTable(String localName) {}
+
+  @Override
+  public void recordCopy(TableSchema table, Snapshot snapshot) {
     throw new UnsupportedOperationException("recordCopy");
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import java.util.Collection;
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -153,10 +154,20 @@ public record CatalogState(
     return openWrites.containsKey(writeId) && findOutcome(writeId) == null;
   }
 
-  /** Returns a new set of the loads that open writes are going to remove. */
-  public Set<Long> collectReservedLoads() {
+  /**
+   * Returns the pending writes of one table. Load numbers and the versions of overwrites are unique
+   * only within a table, since a table that is restored from a backup keeps those of its original.
+   */
+  public Collection<PendingWrite> listPendingWrites(long tableId) {
+    return Maps.filterKeys(
+            pendingWrites, writeId -> openWrites.getOrDefault(writeId, NO_TABLE_ID) == tableId)
+        .values();
+  }
+
+  /** Returns a new set of the table's loads whose parts open writes are going to replace. */
+  public Set<Long> collectReservedLoads(long tableId) {
     Set<Long> loadNumbers = new HashSet<>();
-    pendingWrites.values().forEach(write -> loadNumbers.addAll(write.reservedLoadNumbers()));
+    listPendingWrites(tableId).forEach(write -> loadNumbers.addAll(write.reservedLoadNumbers()));
     return loadNumbers;
   }
 

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>the write is open, and the table's epoch is {@code schemaEpoch};
  *   <li>every removed part is live;
+ *   <li>no removed load was committed or restored after {@code snapshotVersion};
  *   <li>no load of the same content or files is newer than the load's {@code checkedVersion};
  *   <li>every replica of a new file is up, has no new disk, and has not registered since {@code
  *       confirmedPosition};
@@ -55,6 +56,8 @@ import org.jspecify.annotations.Nullable;
  * @param overwrite the range whose rows it removes; {@code retainedParts} then has those of the
  *     parts that it divides
  * @param deletion null unless it is a DELETE; {@code retainedParts} then has the deleted rows
+ * @param snapshotVersion the load version at which the writer chose the removed loads; null if
+ *     there are none, and below {@link RowConflicts#FEATURE_LEVEL}
  */
 @Tag(1)
 public record Commit(
@@ -74,7 +77,8 @@ public record Commit(
     boolean discardsLostRows,
     @Nullable Long confirmedPosition,
     @Nullable RangeOverwrite overwrite,
-    @Nullable Deletion deletion)
+    @Nullable Deletion deletion,
+    @Nullable Long snapshotVersion)
     implements CatalogCommand {
   /**
    * The rows that a DELETE removes. Only its commit may keep files of removed parts in new ones.
@@ -210,6 +214,7 @@ public record Commit(
         false,
         null,
         null,
+        null,
         null);
   }
 
@@ -257,11 +262,16 @@ public record Commit(
     return copyWith(copy -> copy.restoredRemovalId = removalId);
   }
 
-  /** Names the row revisions of {@code state}, from which the writer read the stored rows. */
+  /** Names the row revisions and version of {@code state}, from which the writer read the table. */
   public Commit withRowRevisions(CatalogState state) {
     Map<Integer, Long> revisions = new TreeMap<>();
     collectReadDays().forEach(day -> revisions.put(day, state.getRowRevision(tableId, day)));
-    return copyWith(copy -> copy.rowRevisions = revisions);
+    boolean namesVersion =
+        !removedLoadIds.isEmpty() && state.featureLevel() >= RowConflicts.FEATURE_LEVEL;
+    return copyWith(copy -> {
+      copy.rowRevisions = revisions;
+      copy.snapshotVersion = namesVersion ? state.loadVersion() : null;
+    });
   }
 
   public Commit withDiscardedRows() {
@@ -316,7 +326,8 @@ public record Commit(
         copy.discardsLostRows,
         copy.confirmedPosition,
         copy.overwrite,
-        copy.deletion);
+        copy.deletion,
+        copy.snapshotVersion);
   }
 
   /** The components that a copy may change. */
@@ -334,5 +345,6 @@ public record Commit(
     @Nullable Long confirmedPosition = confirmedPosition();
     @Nullable RangeOverwrite overwrite = overwrite();
     @Nullable Deletion deletion = deletion();
+    @Nullable Long snapshotVersion = snapshotVersion();
   }
 }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param erasures those in progress and the latest complete ones, oldest first
  * @param brokers every broker that has run and was not removed, since its disk has a query log
- * @param restoreVersion the load version of the latest restore of a removal's rows, or 0
+ * @param restoreVersion the load version of the latest restore of a removal's rows below {@link
+ *     RowConflicts#FEATURE_LEVEL}, or 0
  */
 public record ErasureLog(List<Erasure> erasures, List<BrokerRecord> brokers, long restoreVersion) {
   static final ErasureLog EMPTY = new ErasureLog(List.of(), List.of(), 0);

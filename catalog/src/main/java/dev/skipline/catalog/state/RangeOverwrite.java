@@ -22,6 +22,16 @@ public record RangeOverwrite(TimeRange range, long snapshotVersion) {
         CONFLICT_TEXT);
   }
 
+  /** Throws if a restore that has not dated its loads may have added rows to the range. */
+  public void checkNoUndatedRestore(CatalogState committed, long tableId) {
+    if (RowConflicts.hasUndatedRestore(committed, tableId, snapshotVersion)) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "a removal was restored %s and before `skipline admin finalize-upgrade`, so nothing was changed; repeat the overwrite",
+          CONFLICT_TEXT);
+    }
+  }
+
   /** Returns whether an error message is that of a conflict, which only a new snapshot resolves. */
   public static boolean isConflict(@Nullable String message) {
     return message != null && message.contains(CONFLICT_TEXT);

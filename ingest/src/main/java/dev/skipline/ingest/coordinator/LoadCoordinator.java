@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.storage.part.Part;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -140,7 +142,7 @@ public final class LoadCoordinator {
     PlacementInput.checkAcceptsFiles(catalog.getCachedState());
     WriteJob job = new WriteJob(catalog, client, table.id(), false);
     try {
-      new LoadIsolator(catalog, client, job).reserveLoads(replacedLoads, false);
+      new LoadIsolator(catalog, client, job).reserveLoads(replacedLoads.listLoadNumbers(), false);
     } catch (SqlException failure) {
       job.close();
       throw failure;
@@ -213,9 +215,14 @@ public final class LoadCoordinator {
   public void restoreRemoval(long removalId, QueryContext context) {
     Removal removal;
     RemovalTargets successors;
+    Set<Long> joinedLoads;
     try (CatalogLease lease = catalog.readState()) {
       removal = lease.getState().retained().getRemoval(removalId);
       checkRestorable(removal, lease.getState());
+      joinedLoads =
+          removal.kind().dividesDays()
+              ? Part.collectLoadNumbers(lease.getState().retained().listParts(removal))
+              : Set.of();
       successors =
           RemovalTargets.resolveIds(
               lease.getState(),
@@ -232,7 +239,7 @@ public final class LoadCoordinator {
       return;
     }
     try (WriteJob job = new WriteJob(catalog, client, removal.schema().id(), false)) {
-      new LoadIsolator(catalog, client, job).isolateLoads(successors, context);
+      new LoadIsolator(catalog, client, job).isolateLoads(successors, joinedLoads, context);
       new LoadCommitter(catalog, job, context).restoreRemoval(removalId, successors);
     }
   }

@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import com.google.common.collect.Sets;
+import java.util.Collection;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCommand;
@@ -57,20 +59,27 @@ final class LoadIsolator {
     tableId = job.getSchema().id();
   }
 
-  void reserveLoads(RemovalTargets targets, boolean isReady) {
-    if (!targets.loads().isEmpty()) {
+  void reserveLoads(Collection<Long> loadNumbers, boolean isReady) {
+    if (!loadNumbers.isEmpty()) {
       catalog.prepareWrite(
-          new CatalogCommand.ReserveLoads(job.getWriteId(), targets.listLoadNumbers(), isReady));
+          new CatalogCommand.ReserveLoads(job.getWriteId(), List.copyOf(loadNumbers), isReady));
     }
   }
 
   /** Returns when it is the write's turn, and little is left for its commit to rewrite. */
   void isolateLoads(RemovalTargets targets, QueryContext context) {
+    isolateLoads(targets, Set.of(), context);
+  }
+
+  /** The commit also replaces parts of {@code rewrittenLoads}, which stay live. */
+  void isolateLoads(RemovalTargets targets, Set<Long> rewrittenLoads, QueryContext context) {
     if (catalog.stagesChanges(tableId)) {
-      // It would keep its turn until COMMIT, so two transactions could deadlock.
+      // A staged commit cannot adapt to a compaction. It takes no turn, which it would keep until
+      // COMMIT, so that two transactions could deadlock.
+      reserveLoads(Sets.union(Set.copyOf(targets.listLoadNumbers()), rewrittenLoads), false);
       return;
     }
-    reserveLoads(targets, true);
+    reserveLoads(targets.listLoadNumbers(), true);
     List<LoadRecord> loads = targets.loads();
     long pollMillis = MIN_POLL_MILLIS;
     int conflictCount = 0;
@@ -107,7 +116,7 @@ final class LoadIsolator {
   private boolean hasTurn(CatalogState state, Set<Integer> days) {
     PendingWrite own = state.pendingWrites().get(job.getWriteId());
     Set<Long> earlierLoads = new HashSet<>();
-    for (PendingWrite other : state.pendingWrites().values()) {
+    for (PendingWrite other : state.listPendingWrites(tableId)) {
       if (own != null && other.turnPosition() > 0 && other.turnPosition() < own.turnPosition()) {
         earlierLoads.addAll(other.reservedLoadNumbers());
       }
@@ -119,7 +128,7 @@ final class LoadIsolator {
   /** A small removal that concerns no other write is cheaper in one commit. */
   private boolean isWorthwhile(CatalogState state, List<LoadRecord> loads, Set<Integer> days) {
     Table table = state.getTable(tableId);
-    Set<Long> otherLoads = state.collectReservedLoads();
+    Set<Long> otherLoads = state.collectReservedLoads(tableId);
     loads.forEach(load -> otherLoads.remove(load.loadNumber()));
     return !Collections.disjoint(Part.collectLoadNumbers(listParts(table, days)), otherLoads)
         || RewritePlan.planRemoval(table, loads).isFull(state.nodes().size());
@@ -128,7 +137,7 @@ final class LoadIsolator {
   /** Isolates the reserved loads in some of {@code days}. Returns false if none needs that. */
   private boolean commitStep(CatalogState state, Set<Integer> days, QueryContext context) {
     Table table = state.getTable(tableId);
-    Set<Long> reservedLoads = state.collectReservedLoads();
+    Set<Long> reservedLoads = state.collectReservedLoads(tableId);
     RewritePlan remainder = new RewritePlan();
     Map<Long, RewritePlan> plansByLoad = new HashMap<>();
     int nodeCount = state.nodes().size();

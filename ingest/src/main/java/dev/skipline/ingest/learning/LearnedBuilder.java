@@ -304,7 +304,7 @@ final class LearnedBuilder {
                 LookupTemplate.of(table.schema(), table.getIndex(learned.id())));
     double predictedNanos = Math.max(rowNanos, benefits.predictBuildNanos(learned));
     AgeClasses ages = new AgeClasses(table);
-    Set<Long> reservedLoads = state.collectReservedLoads();
+    Set<Long> reservedLoads = state.collectReservedLoads(table.schema().id());
     List<Task> tasks = new ArrayList<>();
     LoadCoverage.of(table, learned.id())
         .missingLoadsByDay()

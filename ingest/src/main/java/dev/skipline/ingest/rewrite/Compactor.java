@@ -155,11 +155,10 @@ public final class Compactor {
                 .thenComparingInt(DayKey::projectionId));
     Map<DayKey, DayActivity> previousActivities = activities;
     activities = new HashMap<>();
-    Set<Long> reservedLoads = state.collectReservedLoads();
     for (Table table : state.tables().values()) {
       BackgroundSteps.tryAction(
           "The compaction planning of table " + table.schema().name(),
-          () -> merges.putAll(findTableMerges(state, table, reservedLoads, previousActivities)));
+          () -> merges.putAll(findTableMerges(state, table, previousActivities)));
     }
     failureCounts
         .keySet()
@@ -172,11 +171,11 @@ public final class Compactor {
   private Map<DayKey, List<Part>> findTableMerges(
       CatalogState state,
       Table table,
-      Set<Long> reservedLoads,
       Map<DayKey, DayActivity> previousActivities) {
     Map<DayKey, List<Part>> merges = new HashMap<>();
     long nowNanos = System.nanoTime();
     long tableId = table.schema().id();
+    Set<Long> reservedLoads = state.collectReservedLoads(tableId);
     Predicate<Part> isMergeable =
         Retention.selectPendingParts(table, parts -> areReadable(parts, state)).negate();
     table
@@ -274,13 +273,13 @@ public final class Compactor {
       Table table = lease.getState().getTable(tableId);
       List<Part> sources = plan.getRemovedParts();
       if (sources.stream().anyMatch(part -> PartReference.of(part).findPart(table) == null)
-          || holdsAny(sources, lease.getState().collectReservedLoads())) {
+          || holdsAny(sources, lease.getState().collectReservedLoads(tableId))) {
         return;
       }
       PlacementInput.checkAcceptsFiles(lease.getState());
       try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
         List<Part> merged = plan.buildParts(job, lease.getState(), context);
-        if (holdsAny(sources, catalog.getCachedState().collectReservedLoads())) {
+        if (holdsAny(sources, catalog.getCachedState().collectReservedLoads(tableId))) {
           // The commit would fail a DELETE that has begun meanwhile.
           return;
         }

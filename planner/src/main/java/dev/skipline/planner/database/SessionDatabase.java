@@ -28,15 +28,22 @@ public interface SessionDatabase extends Database {
   void stageChanges(long loadVersion, Runnable action);
 
   /**
-   * Makes the transaction fail if it goes on to discard {@code table} with other rows than these.
+   * Makes the transaction fail if it goes on to remove rows of {@code table} that {@code snapshot}
+   * lacks, or any after another transaction has removed or restored some.
    */
-  void recordCopy(Table table, long loadVersion);
+  void recordCopy(TableSchema table, Snapshot snapshot);
 
   /**
-   * Call after a DELETE. Throws 40001 if the transaction has copied {@code table}, and another one
-   * has since added rows that this one deletes, or has removed or restored any.
+   * Call after a DELETE that has found no row. Throws 40001 if the transaction has copied {@code
+   * table}, and another one has since removed or restored rows of it, or replaced it.
    */
   void checkMove(TableSchema table);
+
+  /**
+   * Call if DROP TABLE IF EXISTS finds no table. Throws 40001 if the transaction has copied a table
+   * with {@code localName}, and another one has since dropped or renamed it.
+   */
+  void checkMissingTable(String localName);
 
   int getStagedCount();
 
