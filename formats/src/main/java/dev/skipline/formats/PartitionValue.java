@@ -10,6 +10,7 @@ import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.net.URLDecoder;
 import java.util.Collections;
 import java.util.Comparator;
@@ -81,6 +82,17 @@ public record PartitionValue(Column column, String text) {
               HIVE_NULL));
     }
     var _ = parseValue(fileName, options);
+  }
+
+  /** Returns the value with one spelling for all directories that give it. */
+  public PartitionValue normalizeText(String fileName, ValueOptions options) {
+    Vector value = parseValue(fileName, options);
+    if (value.isNull(0)) {
+      return new PartitionValue(column, HIVE_NULL);
+    }
+    ByteArrayList output = new ByteArrayList();
+    TextFormat.UTC.formatRow(column.type(), value, 0, output);
+    return new PartitionValue(column, new String(output.toByteArray(), UTF_8));
   }
 
   /** Returns a vector of one row. */

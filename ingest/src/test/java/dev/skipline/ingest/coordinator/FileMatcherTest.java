@@ -6,10 +6,12 @@ import com.google.common.collect.Lists;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Recognizes the files of loads that have only one digest for all of them. */
@@ -50,11 +52,13 @@ class FileMatcherTest {
   private static LoadRecord createRecord(List<FileDigest> loadedFiles) {
     return createRecord(
         loadedFiles,
-        LoadOrigin.of(null, null, null, Lists.transform(loadedFiles, FileDigest::name)));
+        LoadOrigin.of(null, null, null, Lists.transform(loadedFiles, FileDigest::name)),
+        null);
   }
 
   /** Returns a load of one row on day 0. */
-  static LoadRecord createRecord(List<FileDigest> loadedFiles, LoadOrigin origin) {
+  static LoadRecord createRecord(
+      List<FileDigest> loadedFiles, LoadOrigin origin, @Nullable LoadedFiles files) {
     String digest = sumDigests(loadedFiles);
     return new LoadRecord(
         "x",
@@ -75,12 +79,12 @@ class FileMatcherTest {
         null,
         List.of(),
         Map.of(),
-        null,
+        files,
         null);
   }
 
   private static List<String> findNames(List<FileDigest> newFiles, List<FileDigest> loadedFiles) {
-    return new FileMatcher(newFiles, List.of(sumDigests(newFiles)), null)
+    return new FileMatcher(newFiles, List.of(sumDigests(newFiles)))
         .findMatches(createRecord(loadedFiles)).stream()
             .map(match -> match.file().name())
             .distinct()
@@ -104,6 +108,7 @@ class FileMatcherTest {
         DigestingStream.hashStrings(List.of(digest)),
         null,
         Map.of(),
+        null,
         null,
         null);
   }
