@@ -107,7 +107,7 @@ public record InsertExecutor(
         .filter(table -> tableIds.contains(table.schema().id()))
         .forEach(table -> {
           sourceTableIds.add(table.schema().id());
-          statement.getDatabase().recordCopy(table, statement.getLoadVersion());
+          statement.getDatabase().recordCopy(table.schema(), processor.getSnapshot());
         });
     return sourceTableIds;
   }

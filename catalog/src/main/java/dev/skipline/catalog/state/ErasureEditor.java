@@ -25,7 +25,8 @@ final class ErasureEditor {
   void beginErasure(SchemaChange.BeginErasure change) {
     long tableId = change.tableId();
     long restoreVersion = editor.erasures.restoreVersion();
-    // The restore of an earlier step of this transaction has the version after that of the state.
+    // This covers restores below RowConflicts.FEATURE_LEVEL, and CheckRows the later ones. That of
+    // an earlier step of this transaction has the version after that of the state.
     if (restoreVersion > change.loadVersion() && restoreVersion <= editor.previous.loadVersion()) {
       throw SqlException.of(
           SqlState.SERIALIZATION_FAILURE,
@@ -53,16 +54,6 @@ final class ErasureEditor {
                     load.getOverwrites()
                         .recordDeletion(0, 0, List.of(), editor.retained.removals().keySet())));
     addErasure(tableId, isInLoadRecords);
-  }
-
-  void recordRestore() {
-    if (editor.previous.featureLevel() >= Erasure.FEATURE_LEVEL) {
-      editor.erasures =
-          new ErasureLog(
-              editor.erasures.erasures(),
-              editor.erasures.brokers(),
-              editor.previous.loadVersion() + 1);
-    }
   }
 
   void addErasure(long tableId) {

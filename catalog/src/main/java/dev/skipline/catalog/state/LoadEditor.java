@@ -105,7 +105,10 @@ final class LoadEditor {
     }
   }
 
-  /** Fails the writes that began to remove {@code load} before it was removed and restored. */
+  /**
+   * Fails the writes that began to remove {@code load} before it was removed and restored. It
+   * stands in for {@link Commit#snapshotVersion} below {@link RowConflicts#FEATURE_LEVEL}.
+   */
   private void failDelayedRemovals(LoadRecord load) {
     List<Long> writeIds =
         List.copyOf(
@@ -187,6 +190,15 @@ final class LoadEditor {
       }
       removedLoads.add(load);
     }
+    Long snapshotVersion = commit.snapshotVersion();
+    if (snapshotVersion != null) {
+      Set<String> loadIds = Set.copyOf(commit.removedLoadIds());
+      RowConflicts.checkNoNewRows(
+          editor.previous,
+          commit.tableId(),
+          snapshotVersion,
+          load -> loadIds.contains(load.loadId()));
+    }
     return removedLoads;
   }
 
@@ -231,7 +243,9 @@ final class LoadEditor {
         roots.add(liveRoots.contains(root) ? editor.nextId++ : root);
       }
       putLoad(load.markRestored(editor.loadVersion, List.copyOf(roots)));
-      failDelayedRemovals(load);
+      if (editor.previous.featureLevel() < RowConflicts.FEATURE_LEVEL) {
+        failDelayedRemovals(load);
+      }
     }
   }
 

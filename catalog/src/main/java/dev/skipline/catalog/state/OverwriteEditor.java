@@ -71,7 +71,7 @@ final class OverwriteEditor {
     Map<Long, Set<Integer>> daysByLoad = groupDaysByLoad(retained);
     for (LoadRecord load : editor.previous.getLoads(commit.tableId()).values()) {
       if (daysByLoad.containsKey(load.loadNumber())
-          && Math.max(load.loadVersion(), load.restoreVersion()) > request.snapshotVersion()) {
+          && RowConflicts.hasNewRows(load, request.snapshotVersion(), editor.previous)) {
         throw RangeOverwrite.createConflictError(load.loadId());
       }
       if (OverwriteRules.mayLackRows(table, load, range)
@@ -206,11 +206,6 @@ final class OverwriteEditor {
           });
     }
     Map<Long, Set<Integer>> daysByLoad = groupDaysByLoad(restoration.listSources());
-    LoadEditor.updateLoads(
-        editor,
-        commit.tableId(),
-        Sets.intersection(daysByLoad.keySet(), restoration.loadNumbers()),
-        load -> load.markRestored(editor.loadVersion, load.rootNumbers()));
     LoadEditor.updateLoads(
         editor,
         commit.tableId(),

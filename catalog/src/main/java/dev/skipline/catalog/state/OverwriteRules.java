@@ -120,9 +120,10 @@ public final class OverwriteRules {
   }
 
   /** Throws while overwritten rows of {@code load} are restorable, which a reload would prevent. */
-  public static void checkReload(CatalogState state, LoadRecord load) {
+  public static void checkReload(CatalogState state, long tableId, LoadRecord load) {
     for (Removal removal : state.retained().removals().values()) {
       if (removal.kind() == Removal.Kind.OVERWRITE
+          && removal.schema().id() == tableId
           && load.getOverwrites().removedBy().stream()
               .anyMatch(overwrite -> overwrite.loadVersion() == removal.loadVersion())) {
         throw SqlException.of(

@@ -37,7 +37,7 @@ public final class RowConflicts {
       if (!load.removed() && isSelected.test(load) && hasNewRows(load, snapshotVersion, state)) {
         throw SqlException.of(
             SqlState.SERIALIZATION_FAILURE,
-            "load \"%s\" of table \"%s\" was committed or restored after this transaction copied the table or began to discard its rows",
+            "load \"%s\" of table \"%s\" was restored or committed after this transaction copied the table or began to discard its rows",
             load.loadId(),
             state.getTable(tableId).schema().name());
       }

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.TransactionConflictException;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
@@ -124,7 +125,7 @@ final class LoadCommitter {
               replacedLoads.loadIds(),
               state.getLoads(job.getSchema().id()));
       List<LoadRecord> reloaded = addMissedOverwrites(state, List.of(original));
-      OverwriteRules.checkReload(state, reloaded.getFirst());
+      OverwriteRules.checkReload(state, job.getSchema().id(), reloaded.getFirst());
       return prepareRemoval(
               state, List.of(load.loadId()), excludeOverwrittenRows(state, reloaded, parts), false)
           .withLoad(load);
@@ -212,6 +213,7 @@ final class LoadCommitter {
         return job.commitWrite(commit, context);
       } catch (SqlException failure) {
         if (failure.getState() != SqlState.SERIALIZATION_FAILURE
+            || failure instanceof TransactionConflictException
             || RangeOverwrite.isConflict(failure.getMessage())
             || attempt == MAX_ATTEMPTS) {
           throw failure;

@@ -1,11 +1,10 @@
-package dev.skipline.integration.sql;
+package dev.skipline.integration;
 
 import java.util.HashMap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.ImmutableList;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.integration.TestCluster;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,14 +22,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * Every pair of changes: one begins, the other commits, and the first commits. The tables then
- * equal those of a serial order, or the first change has failed with a documented error and changed
- * nothing. The seed chooses the rows, an index, and whether a query stages the first change.
+ * Two changes: the first begins, the second commits, and the first commits. The tables must then
+ * equal those of a serial order, or the first has failed with a documented error and changed
+ * nothing. The seed chooses the rows, an index, and whether a savepoint stages the first change.
  */
-class ConflictPairTest {
-  private static final long SEED = Long.getLong("conflicts.seed", 1);
-  private static final int THREAD_COUNT = 12;
-
+final class ConflictPair {
   private static final String COPY_ROWS = "INSERT INTO archive TABLE calls";
   private static final String COPY_FIRST_LOAD = "INSERT INTO archive SELECT * FROM calls WHERE id < 100";
   private static final String ERASE_ROWS = "DELETE FROM calls WHERE subscriber = 0 WITH PURGE";
@@ -39,7 +35,7 @@ class ConflictPairTest {
   private static final String INSERT_CORRECTION =
       "INSERT INTO calls SELECT day, id, subscriber, amount * 60 FROM calls WHERE id < 100";
 
-  private enum Change {
+  enum Change {
     LOAD("INSERT INTO calls VALUES ('2026-01-01', 50, 0, 1), ('2026-01-02', 51, 1, 1)"),
     COPY(COPY_ROWS),
     DELETE("DELETE FROM calls WHERE subscriber = 1 AND day = '2026-01-02'"),
@@ -51,7 +47,7 @@ class ConflictPairTest {
             + "SET skipline.load_id = 'first'; INSERT INTO calls VALUES ('2026-01-01', 60, 0, 2)"),
     CORRECT_LOAD(REPLACE_FIRST_LOAD + "SET skipline.load_id = 'first'; " + INSERT_CORRECTION),
     OVERWRITE(
-        "COPY calls FROM STDIN (FORMAT csv, REPLACE_START '1999-01-01', REPLACE_END '2026-01-03')\n2026-01-01,70,0,3\n"),
+        "COPY calls FROM STDIN (FORMAT csv, REPLACE_START '1999-01-01', REPLACE_END '2026-01-04')\n2026-01-01,70,0,3\n"),
     MOVE_BY_TRUNCATE(COPY_ROWS, "TRUNCATE calls"),
     MOVE_BY_DROP_TABLE(COPY_ROWS, "DROP TABLE IF EXISTS calls"),
     MOVE_BY_DELETE(COPY_FIRST_LOAD, "DELETE FROM calls WHERE id < 100"),
@@ -59,7 +55,7 @@ class ConflictPairTest {
     RESTORE_DELETED("RESTORE REMOVAL $deleted"),
     RESTORE_EXPIRED("RESTORE REMOVAL $expired"),
     RESTORE_REPLACED("RESTORE REMOVAL $replaced"),
-    RESTORE_AND_ERASE("RESTORE REMOVAL $dropped", ERASE_ROWS),
+    RESTORE_AND_ERASE("RESTORE REMOVAL $deleted", ERASE_ROWS),
     RENAME("ALTER TABLE calls RENAME TO renamed"),
     SWAP(
         "ALTER TABLE calls RENAME TO renamed; CREATE TABLE calls "
@@ -89,41 +85,20 @@ class ConflictPairTest {
   /** The tables after two transactions, and the error of the second. */
   private record SerialResult(Map<String, List<String>> tables, @Nullable SQLException error) {}
 
-  @Test
-  void pairsOfChangesAreSerializableOrFail() throws Exception {
-    Random random = new Random(SEED);
-    List<String> violations = new ArrayList<>();
-    try (TestCluster cluster = TestCluster.startWithSingleMember(1, 1);
-        ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
-      List<Callable<List<String>>> checks = new ArrayList<>();
-      for (Change first : Change.values()) {
-        for (Change second : Change.values()) {
-          if (first != Change.COMPACTION) {
-            checks.add(new PairCheck(cluster, first, second, random.nextLong())::listViolations);
-          }
-        }
-      }
-      for (Future<List<String>> result : threads.invokeAll(checks)) {
-        violations.addAll(result.get());
-      }
-    }
-    assertThat(String.join("\n", violations)).as("seed %d", SEED).isEmpty();
-  }
-
-  private static final class PairCheck {
     private final TestCluster cluster;
     private final Change first;
     private final Change second;
     private final long seed;
     private final Map<Boolean, SerialResult> serialResults = new HashMap<>();
 
-    PairCheck(TestCluster cluster, Change first, Change second, long seed) {
+    ConflictPair(TestCluster cluster, Change first, Change second, long seed) {
       this.cluster = cluster;
       this.first = first;
       this.second = second;
       this.seed = seed;
     }
 
+    /** Returns what went wrong, with the second change after each statement of the first. */
     List<String> listViolations() throws Exception {
       List<String> violations = new ArrayList<>();
       for (int count = 1; count <= first.statements.size(); count++) {
@@ -226,4 +201,3 @@ class ConflictPairTest {
       return rows;
     }
   }
-}

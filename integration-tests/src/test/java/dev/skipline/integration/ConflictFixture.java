@@ -1,8 +1,7 @@
-package dev.skipline.integration.sql;
+package dev.skipline.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.skipline.integration.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -32,13 +31,12 @@ final class ConflictFixture implements AutoCloseable {
   /** A statement that waits until the compactor has had the occasion to merge {@code calls}. */
   static final String COMPACTION = "$compaction";
 
-  private static final String EXPIRED_DAY = "2000-01-01";
   private static final AtomicInteger SCHEMA_COUNT = new AtomicInteger();
 
   final Connection firstSession;
   final Connection secondSession;
   private final TestCluster cluster;
-  private final String schema = "pair_" + SCHEMA_COUNT.incrementAndGet();
+  final String schema = "pair_" + SCHEMA_COUNT.incrementAndGet();
   private final Map<String, String> removalIds = new HashMap<>();
   private final long seed;
 
@@ -58,7 +56,7 @@ final class ConflictFixture implements AutoCloseable {
         "BEGIN; CREATE SCHEMA %s; CREATE TABLE calls %2$s; CREATE TABLE archive %2$s; %3$s COMMIT"
             .formatted(
                 schema, COLUMNS, random.nextBoolean() ? "CREATE INDEX ON calls (subscriber);" : ""));
-    insertLoad("first", 0, random, EXPIRED_DAY, "2026-01-01", "2026-01-02", "2026-01-03");
+    insertLoad("first", 0, random, "2000-01-01", "2026-01-01", "2026-01-02", "2026-01-03");
     insertLoad("second", 100, random, "2026-01-01", "2026-01-02");
     if (text.contains("$dropped")) {
       insertLoad("dropped", 200, random, "2026-01-02", "2026-01-04");
@@ -76,12 +74,7 @@ final class ConflictFixture implements AutoCloseable {
       recordRemoval("$deleted");
     }
     if (text.contains("$expired")) {
-      int retentionDays =
-          Integer.parseInt(queryRows("SELECT current_date - date '2010-01-01'").getFirst());
-      execute("ALTER TABLE calls SET (retention_days = %d)".formatted(retentionDays));
-      cluster.waitUntilResult(
-          "SELECT count(*) FROM %s.calls WHERE day = '%s'".formatted(schema, EXPIRED_DAY), "0");
-      execute("ALTER TABLE calls SET (retention_days = 0)");
+      expireOldDays("calls");
       recordRemoval("$expired");
     }
   }
@@ -99,13 +92,24 @@ final class ConflictFixture implements AutoCloseable {
     execute("SET skipline.load_id = '%s'; INSERT INTO calls VALUES %s".formatted(loadId, rows));
   }
 
+  /** Lets retention remove the days before 2010, and then turns it off. */
+  void expireOldDays(String table) throws Exception {
+    String retentionDays = queryRows("SELECT current_date - date '2010-01-01'").getFirst();
+    execute("ALTER TABLE %s SET (retention_days = %s)".formatted(table, retentionDays));
+    cluster.waitUntilResult(
+        "SELECT count(*) FROM %s.%s WHERE day < '2010-01-01'".formatted(schema, table), "0");
+    execute("ALTER TABLE %s SET (retention_days = 0)".formatted(table));
+  }
+
   private void recordRemoval(String placeholder) throws SQLException {
-    removalIds.put(
-        placeholder,
-        queryRows(
-                "SELECT max(removal_id) FROM system.removals WHERE table_name = '%s.calls'"
-                    .formatted(schema))
-            .getFirst());
+    removalIds.put(placeholder, findLastRemoval("calls"));
+  }
+
+  String findLastRemoval(String table) throws SQLException {
+    return queryRows(
+            "SELECT max(removal_id) FROM system.removals WHERE table_name = '%s.%s'"
+                .formatted(schema, table))
+        .getFirst();
   }
 
   /** Runs {@code statements}, and returns their error after a rollback; null if there is none. */
@@ -177,11 +181,11 @@ final class ConflictFixture implements AutoCloseable {
     return rowsByTable;
   }
 
-  private void execute(String sql) throws SQLException {
+  void execute(String sql) throws SQLException {
     TestCluster.executeSql(secondSession, sql);
   }
 
-  private List<String> queryRows(String sql) throws SQLException {
+  List<String> queryRows(String sql) throws SQLException {
     return TestCluster.queryRows(secondSession, sql);
   }
 

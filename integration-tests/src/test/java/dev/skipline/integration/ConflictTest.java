@@ -1,0 +1,174 @@
+package dev.skipline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.integration.ConflictPair.Change;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which concurrent commits fail a transaction, and which do not. */
+class ConflictTest {
+  private static final long SEED = Long.getLong("conflicts.seed", 1);
+
+  /** Most threads wait for retention or compaction. */
+  private static final int THREAD_COUNT = 12;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.startWithSingleMember(1, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void everyPairOfChangesIsSerializableOrFails() throws Exception {
+    Random random = new Random(SEED);
+    List<Callable<List<String>>> checks = new ArrayList<>();
+    for (Change first : Change.values()) {
+      for (Change second : Change.values()) {
+        if (first != Change.COMPACTION) {
+          checks.add(new ConflictPair(cluster, first, second, random.nextLong())::listViolations);
+        }
+      }
+    }
+    List<String> violations = new ArrayList<>();
+    try (ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      for (Future<List<String>> result : threads.invokeAll(checks)) {
+        violations.addAll(result.get());
+      }
+    }
+    assertThat(String.join("\n", violations)).as("seed %d", SEED).isEmpty();
+  }
+
+  @Test
+  void transactionRemovesRowsThatItHasRestored() throws Exception {
+    for (String removal :
+        List.of(
+            "DELETE FROM calls WHERE id >= 200",
+            "DELETE FROM calls WHERE id >= 200 WITH PURGE",
+            "ALTER TABLE calls DROP LOAD 'dropped'",
+            "SET skipline.replace_load_id = 'dropped'; INSERT INTO calls VALUES (NULL, 0, 0, 0)")) {
+      try (ConflictFixture fixture = createFixture("$dropped")) {
+        assertSucceeds(fixture, "BEGIN", "RESTORE REMOVAL $dropped", removal, "COMMIT");
+        assertThat(fixture.queryRows("SELECT id FROM calls WHERE id >= 200")).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void deleteToleratesARestoreInOtherDays() throws Exception {
+    try (ConflictFixture fixture = createFixture()) {
+      fixture.execute("SET skipline.load_id = 'other'; INSERT INTO calls VALUES ('2026-02-01', 200)");
+      assertSucceeds(fixture, "BEGIN", "DELETE FROM calls WHERE id % 1000 = 0");
+      dropAndRestoreLoad(fixture, "calls", "other");
+      assertSucceeds(fixture, "COMMIT");
+      assertThat(fixture.queryRows("SELECT id FROM calls WHERE id IN (0, 200)"))
+          .containsExactly("200");
+    }
+  }
+
+  @Test
+  void moveFailsIfAnotherTableHidesItsSource() throws Exception {
+    try (ConflictFixture fixture = createFixture()) {
+      assertSucceeds(
+          fixture,
+          "SET search_path = hiding, " + fixture.schema,
+          "BEGIN",
+          "INSERT INTO archive TABLE calls");
+      fixture.execute("CREATE SCHEMA hiding; CREATE TABLE hiding.calls AS SELECT 1 AS id");
+      assertConflicts(fixture, "TRUNCATE calls");
+      fixture.execute("DROP SCHEMA hiding CASCADE");
+    }
+  }
+
+  @Test
+  void rollbackToALaterSavepointKeepsAnEmptyCopy() throws Exception {
+    try (ConflictFixture fixture = createFixture()) {
+      assertSucceeds(
+          fixture,
+          "TRUNCATE calls",
+          "BEGIN",
+          "INSERT INTO archive TABLE calls",
+          "SAVEPOINT copied",
+          "ROLLBACK TO copied");
+      fixture.execute("INSERT INTO calls VALUES (NULL, 1)");
+      assertConflicts(fixture, "TRUNCATE calls");
+    }
+  }
+
+  /** The restored table has the load numbers and overwrite versions of its original. */
+  @Test
+  void restoredTableIsIndependentOfItsOriginal(@TempDir Path directory) throws Exception {
+    try (ConflictFixture fixture = createFixture()) {
+      String firstLoad = "SET skipline.load_id = 'resent'; INSERT INTO %s VALUES ('2001-01-01', 200), ('2026-02-01', 201), ('2026-02-02', 202)";
+      fixture.execute(firstLoad.formatted("calls"));
+      assertSucceeds(
+          fixture,
+          "COPY calls FROM STDIN (FORMAT csv, REPLACE_START '2026-02-01', REPLACE_END '2026-02-02')\n2026-02-01,203,,\n");
+      String target = "--data-directory=" + cluster.getLocalCluster().getDirectory();
+      CommandResult.runSkipline("backup", "create", directory.toString(), target).assertSuccess();
+      CommandResult.runSkipline(
+              "backup",
+              "restore",
+              directory.toString(),
+              target,
+              "--table=" + fixture.schema + ".calls",
+              "--as=" + fixture.schema + ".restored")
+          .assertSuccess();
+
+      fixture.expireOldDays("restored");
+      assertSucceeds(fixture, firstLoad.formatted("restored"));
+      assertThat(fixture.queryRows("SELECT id FROM restored WHERE id >= 200 ORDER BY id"))
+          .containsExactly("200", "202", "203");
+
+      assertSucceeds(fixture, "BEGIN", "DELETE FROM restored WHERE id IN (1, 100)");
+      dropAndRestoreLoad(fixture, "calls", "second");
+      fixture.execute("DELETE FROM calls WHERE id = 100 WITH PURGE");
+      cluster.waitUntilResult(
+          "SELECT sum(deleted_row_count) FROM system.parts WHERE table_name = '%s.calls'"
+              .formatted(fixture.schema),
+          "0");
+      assertSucceeds(fixture, "COMMIT");
+    }
+  }
+
+  private static ConflictFixture createFixture(String... removals) throws Exception {
+    ConflictFixture fixture = new ConflictFixture(cluster, SEED);
+    fixture.createTables(List.of(removals));
+    return fixture;
+  }
+
+  private static void dropAndRestoreLoad(ConflictFixture fixture, String table, String loadId)
+      throws SQLException {
+    fixture.execute("ALTER TABLE %s DROP LOAD '%s'".formatted(table, loadId));
+    fixture.execute("RESTORE REMOVAL " + fixture.findLastRemoval(table));
+  }
+
+  private static void assertSucceeds(ConflictFixture fixture, String... statements)
+      throws Exception {
+    assertThat((Throwable) fixture.tryStatements(fixture.firstSession, List.of(statements)))
+        .isNull();
+  }
+
+  private static void assertConflicts(ConflictFixture fixture, String statement) throws Exception {
+    assertThat((Throwable) fixture.tryStatements(fixture.firstSession, List.of(statement, "COMMIT")))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
+  }
+}
