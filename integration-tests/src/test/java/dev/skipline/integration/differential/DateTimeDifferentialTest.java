@@ -105,6 +105,18 @@ class DateTimeDifferentialTest extends DifferentialTestBase {
     }
   }
 
+  /** PostgreSQL refuses these calls as ambiguous. */
+  @Test
+  void fieldsOfAnUntypedValueAreLocal() throws Exception {
+    try (DifferentialSession session = openSession()) {
+      session.setTimeZone("Asia/Kathmandu");
+      assertThat(
+              session.querySkipline(
+                  "SELECT extract(year FROM '2027-01-01'), date_part('minute', '2027-01-01 00:10'), extract(timezone_hour FROM '2027-01-01')"))
+          .containsExactly("2027|10|5");
+    }
+  }
+
   @Test
   void predicatesNearTransitionsMatchWithAndWithoutPruning() throws Exception {
     RandomSource random = new RandomSource(SEED, 2);
