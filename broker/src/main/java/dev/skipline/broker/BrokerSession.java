@@ -58,13 +58,18 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
-  public void recordCopy(Table table, long loadVersion) {
-    catalog.recordCopy(table, loadVersion);
+  public void recordCopy(TableSchema table, Snapshot snapshot) {
+    catalog.recordCopy(table.id(), ((BrokerSnapshot) snapshot).lease());
   }
 
   @Override
   public void checkMove(TableSchema table) {
-    catalog.checkMove(table);
+    catalog.checkMove(table.id());
+  }
+
+  @Override
+  public void checkMissingTable(String localName) {
+    catalog.checkMissingTable(localName);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.TransactionConflictException;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.Catalog;
@@ -43,7 +44,7 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
           }
           return rowCount;
         } catch (SqlException failure) {
-          if (failure.getState() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_ATTEMPTS) {
+          if (failure.getState() != SqlState.SERIALIZATION_FAILURE || failure instanceof TransactionConflictException || attempt == MAX_ATTEMPTS) {
             throw failure;
           }
         }
