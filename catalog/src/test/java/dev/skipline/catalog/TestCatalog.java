@@ -3,6 +3,8 @@ package dev.skipline.catalog;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Applies commands to a state without any process, and builds the records that commits need. */
 public final class TestCatalog {
@@ -84,6 +87,16 @@ public final class TestCatalog {
             List.of(),
             List.of(),
             0));
+  }
+
+  /** Returns a load of {@code fileCount} files, whose entries depend on {@code digest}. */
+  public static Commit.NewLoad createLoad(String loadId, String digest, int fileCount) {
+    List<String> entries =
+        IntStream.range(0, fileCount)
+            .mapToObj(index -> "%08x%024x".formatted(digest.hashCode(), index))
+            .toList();
+    return Commit.NewLoad.of(loadId, digest, 1, List.of(digest), List.of())
+        .withDuplicateCheck(null, LoadedFiles.of(entries), null);
   }
 
   /** Returns a part whose manifest is the first of {@code files}. */
