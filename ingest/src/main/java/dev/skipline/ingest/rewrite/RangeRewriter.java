@@ -42,13 +42,14 @@ public record RangeRewriter(
       RangeOverwrite overwrite, Predicate<Long> isSelected, List<Part> newParts) {
     Table table = getTable();
     TimeRange range = overwrite.range();
-    List<Part> removed =
+    List<Part> overlapping =
         table
             .getParts(Projection.BASE_ID)
             .streamParts()
             .filter(part ->
                 range.overlapsPart(part) && part.loadNumbers().stream().anyMatch(isSelected))
             .toList();
+    List<Part> removed = addPartsOfEmptyLoads(overlapping);
     List<Part> divided =
         removed.stream()
             .filter(part ->
@@ -76,6 +77,21 @@ public record RangeRewriter(
         });
     kept.addAll(newParts);
     return createCommit(plan, kept).withRetainedParts(retained).withOverwrite(overwrite);
+  }
+
+  /** Returns {@code removed} and the other parts that would name one of their loads without rows. */
+  private List<Part> addPartsOfEmptyLoads(List<Part> removed) {
+    List<Part> parts = new ArrayList<>(removed);
+    groupByDay(removed)
+        .forEach((day, dayParts) -> {
+          List<Part> others = new ArrayList<>(listParts(Projection.BASE_ID, day));
+          others.removeAll(dayParts);
+          Set<Long> emptyLoads =
+              EmptyLoads.findEmptyLoads(
+                  job.getClient(), state, others, collectLoadNumbers(dayParts));
+          others.stream().filter(holdsAny(emptyLoads)).forEach(parts::add);
+        });
+    return parts;
   }
 
   /**
