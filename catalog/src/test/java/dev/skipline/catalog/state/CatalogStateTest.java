@@ -265,6 +265,34 @@ class CatalogStateTest {
   }
 
   @Test
+  void delayedRemovalSparesALoadThatWasRestored() {
+    commitLoad("a", BASE);
+    Commit delayed =
+        prepareRemoval(listParts(BASE))
+            .withRemovedLoads(List.of("a"))
+            .withRowRevisions(catalog.getState());
+    catalog.submitCommand(prepareRemoval(listParts(BASE)).withRemovedLoads(List.of("a")));
+    catalog.submitCommand(prepareRemoval(List.of()).withRestoredRemoval(getRemovalId()));
+    assertRejected(delayed, "restored or committed after");
+  }
+
+  @Test
+  void transactionChecksRowsThatChangedAfterItsSubmission() {
+    commitLoad("a", BASE);
+    long tableId = catalog.getTable().schema().id();
+    var move = new CatalogCommand.CheckRows(tableId, 1, 0L, true);
+    var erasure = new CatalogCommand.CheckRows(tableId, 1, null, true);
+    commitLoad("b", BASE);
+    catalog.submitCommand(new CatalogCommand.CommitTransaction(List.of(move, erasure)));
+    catalog.submitCommand(
+        prepareRemoval(listParts(BASE).subList(1, 2)).withRemovedLoads(List.of("b")));
+    assertRejected(new CatalogCommand.CommitTransaction(List.of(move)), "removed or restored");
+    catalog.submitCommand(new CatalogCommand.CommitTransaction(List.of(erasure)));
+    catalog.submitCommand(prepareRemoval(List.of()).withRestoredRemoval(getRemovalId()));
+    assertRejected(new CatalogCommand.CommitTransaction(List.of(erasure)), "was restored");
+  }
+
+  @Test
   void gracePeriodCountsOnlyIntervalsThatBeganAfterTheRemoval() {
     commitLoad("a", BASE);
     Part part = listParts(BASE).getFirst();

@@ -241,7 +241,7 @@ public final class RowDeleter {
       }
       List<Part> original = table.getParts(Projection.BASE_ID).getDayParts(day);
       List<Part> masked = hideRows(original, rowsBySegment);
-      Set<Long> emptyLoads = findEmptyLoads(masked);
+      Set<Long> emptyLoads = EmptyLoads.findEmptyLoads(client, state, masked, rowCountsByLoad.keySet());
       baseParts = masked.stream().map(part -> part.withoutLoads(emptyLoads)).toList();
       original.stream().filter(this::isAffected).forEach(removedParts::add);
       replacedLoads.addAll(Part.collectLoadNumbers(removedParts));
@@ -281,21 +281,6 @@ public final class RowDeleter {
         }
       }
       return remaining;
-    }
-
-    /** A day must name no load without rows, or no rewrite of it could meet its precondition. */
-    private Set<Long> findEmptyLoads(List<Part> parts) {
-      Set<Long> emptyLoads = new HashSet<>(rowCountsByLoad.keySet());
-      parts.stream()
-          .filter(part -> part.loadNumbers().size() == 1)
-          .forEach(part -> emptyLoads.remove(part.loadNumbers().getFirst()));
-      for (Part part : parts) {
-        List<Long> named = part.loadNumbers().stream().filter(emptyLoads::contains).toList();
-        if (!named.isEmpty()) {
-          emptyLoads.removeAll(PartFiles.findLoads(client, state, part, named));
-        }
-      }
-      return emptyLoads;
     }
 
     private void maskIndex(
