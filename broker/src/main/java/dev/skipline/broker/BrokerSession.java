@@ -13,7 +13,6 @@ import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
-import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tables whose rows a transaction has stored elsewhere. If it goes on to remove rows of one, it
- * is a <i>move</i>. A move would lose rows that its copy lacks, and would double or revive rows that
- * another transaction has moved or deleted meanwhile.
+ * is a <i>move</i>. A move would lose rows that its copy lacks, and would double or revive rows
+ * that another transaction has moved or deleted meanwhile.
  *
  * <p>Every state here is a committed one, without the transaction's steps. Not thread-safe.
  */

@@ -1,17 +1,15 @@
 package dev.skipline.catalog;
 
-import dev.skipline.catalog.state.RowConflicts;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CommitSplitter;
-import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.NameCollector;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.ResolvedNames;
+import dev.skipline.catalog.state.RowConflicts;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -28,8 +26,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.PSortedMap;
 
 /**
  * One session's view of the catalog: the committed state, its {@link TemporaryTables}, and the
@@ -108,7 +106,8 @@ public final class SessionCatalog implements Catalog {
     CatalogState committed = client.getCachedState();
     List<CatalogCommand.CheckRows> checks = new ArrayList<>();
     if (change instanceof SchemaChange.BeginErasure erasure) {
-      checks.add(new CatalogCommand.CheckRows(erasure.tableId(), erasure.loadVersion(), null, true));
+      checks.add(
+          new CatalogCommand.CheckRows(erasure.tableId(), erasure.loadVersion(), null, true));
     }
     for (TableSchema table : changedTables) {
       if (TransactionStep.discardsData(change, table, after)) {

@@ -55,7 +55,9 @@ final class ConflictFixture implements AutoCloseable {
     execute(
         "BEGIN; CREATE SCHEMA %s; CREATE TABLE calls %2$s; CREATE TABLE archive %2$s; %3$s COMMIT"
             .formatted(
-                schema, COLUMNS, random.nextBoolean() ? "CREATE INDEX ON calls (subscriber);" : ""));
+                schema,
+                COLUMNS,
+                random.nextBoolean() ? "CREATE INDEX ON calls (subscriber);" : ""));
     insertLoad("first", 0, random, "2000-01-01", "2026-01-01", "2026-01-02", "2026-01-03");
     insertLoad("second", 100, random, "2026-01-01", "2026-01-02");
     if (text.contains("$dropped")) {

@@ -74,7 +74,8 @@ class ConflictTest {
   @Test
   void deleteToleratesARestoreInOtherDays() throws Exception {
     try (ConflictFixture fixture = createFixture()) {
-      fixture.execute("SET skipline.load_id = 'other'; INSERT INTO calls VALUES ('2026-02-01', 200)");
+      fixture.execute(
+          "SET skipline.load_id = 'other'; INSERT INTO calls VALUES ('2026-02-01', 200)");
       assertSucceeds(fixture, "BEGIN", "DELETE FROM calls WHERE id % 1000 = 0");
       dropAndRestoreLoad(fixture, "calls", "other");
       assertSucceeds(fixture, "COMMIT");
@@ -141,7 +142,8 @@ class ConflictTest {
   @Test
   void restoredTableIsIndependentOfItsOriginal(@TempDir Path directory) throws Exception {
     try (ConflictFixture fixture = createFixture()) {
-      String firstLoad = "SET skipline.load_id = 'resent'; INSERT INTO %s VALUES ('2001-01-01', 200), ('2026-02-01', 201), ('2026-02-02', 202)";
+      String firstLoad =
+          "SET skipline.load_id = 'resent'; INSERT INTO %s VALUES ('2001-01-01', 200), ('2026-02-01', 201), ('2026-02-02', 202)";
       fixture.execute(firstLoad.formatted("calls"));
       assertSucceeds(
           fixture,
@@ -192,7 +194,8 @@ class ConflictTest {
   }
 
   private static void assertConflicts(ConflictFixture fixture, String statement) throws Exception {
-    assertThat((Throwable) fixture.tryStatements(fixture.firstSession, List.of(statement, "COMMIT")))
+    assertThat(
+            (Throwable) fixture.tryStatements(fixture.firstSession, List.of(statement, "COMMIT")))
         .isInstanceOfSatisfying(
             SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
   }

@@ -2,7 +2,6 @@ package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;

@@ -30,7 +30,9 @@ public final class RowConflicts {
     return version > snapshotVersion && version <= state.loadVersion();
   }
 
-  /** Throws if a live load that {@code isSelected} accepts {@linkplain #hasNewRows has new rows}. */
+  /**
+   * Throws if a live load that {@code isSelected} accepts {@linkplain #hasNewRows has new rows}.
+   */
   public static void checkNoNewRows(
       CatalogState state, long tableId, long snapshotVersion, Predicate<LoadRecord> isSelected) {
     for (LoadRecord load : state.getLoads(tableId).values()) {

@@ -78,7 +78,9 @@ class StagedCommitTest {
   void abortDropsPiecesAndReservations() {
     catalog.submitCommand(new CatalogCommand.ReserveLoads(writeId, List.of(7L), false));
     commands.subList(0, commands.size() - 1).forEach(catalog::submitCommand);
-    assertThat(catalog.getState().collectReservedLoads(catalog.getState().openWrites().get(writeId))).containsExactly(7L);
+    assertThat(
+            catalog.getState().collectReservedLoads(catalog.getState().openWrites().get(writeId)))
+        .containsExactly(7L);
     catalog.submitCommand(new CatalogCommand.AbortWrite(writeId));
     assertThat(catalog.getState().pendingWrites()).isEmpty();
     assertThatThrownBy(() -> catalog.submitCommand(commands.getLast()))

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.state.TransactionConflictException;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.Catalog;
@@ -9,6 +8,7 @@ import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.TransactionConflictException;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
@@ -44,7 +44,9 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
           }
           return rowCount;
         } catch (SqlException failure) {
-          if (failure.getState() != SqlState.SERIALIZATION_FAILURE || failure instanceof TransactionConflictException || attempt == MAX_ATTEMPTS) {
+          if (failure.getState() != SqlState.SERIALIZATION_FAILURE
+              || failure instanceof TransactionConflictException
+              || attempt == MAX_ATTEMPTS) {
             throw failure;
           }
         }

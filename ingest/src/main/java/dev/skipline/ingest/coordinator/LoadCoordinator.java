@@ -1,7 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.storage.part.Part;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -37,6 +35,7 @@ import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.RpcServer;
+import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +45,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;

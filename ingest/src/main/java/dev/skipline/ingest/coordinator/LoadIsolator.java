@@ -1,7 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
 import com.google.common.collect.Sets;
-import java.util.Collection;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCommand;
@@ -20,6 +19,7 @@ import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,8 +1,8 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.state.RowConflicts;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.RowConflicts;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.List;
@@ -42,7 +42,8 @@ record RemovalTargets(
   void checkTargets(CatalogState state, List<String> removedIds, SqlState errorState) {
     Set<Long> loadNumbers = Set.copyOf(listLoadNumbers());
     for (LoadRecord load : resolveIds(state, tableId, removedIds).loads) {
-      if (!loadNumbers.contains(load.loadNumber()) || RowConflicts.hasNewRows(load, loadVersion, state)) {
+      if (!loadNumbers.contains(load.loadNumber())
+          || RowConflicts.hasNewRows(load, loadVersion, state)) {
         throw SqlException.of(
             errorState,
             "load \"%s\" was committed or restored after this statement began; repeat the statement to remove that load",

@@ -169,9 +169,7 @@ public final class Compactor {
   }
 
   private Map<DayKey, List<Part>> findTableMerges(
-      CatalogState state,
-      Table table,
-      Map<DayKey, DayActivity> previousActivities) {
+      CatalogState state, Table table, Map<DayKey, DayActivity> previousActivities) {
     Map<DayKey, List<Part>> merges = new HashMap<>();
     long nowNanos = System.nanoTime();
     long tableId = table.schema().id();

@@ -79,7 +79,9 @@ public record RangeRewriter(
     return createCommit(plan, kept).withRetainedParts(retained).withOverwrite(overwrite);
   }
 
-  /** Returns {@code removed} and the other parts that would name one of their loads without rows. */
+  /**
+   * Returns {@code removed} and the other parts that would name one of their loads without rows.
+   */
   private List<Part> addPartsOfEmptyLoads(List<Part> removed) {
     List<Part> parts = new ArrayList<>(removed);
     groupByDay(removed)

@@ -241,7 +241,8 @@ public final class RowDeleter {
       }
       List<Part> original = table.getParts(Projection.BASE_ID).getDayParts(day);
       List<Part> masked = hideRows(original, rowsBySegment);
-      Set<Long> emptyLoads = EmptyLoads.findEmptyLoads(client, state, masked, rowCountsByLoad.keySet());
+      Set<Long> emptyLoads =
+          EmptyLoads.findEmptyLoads(client, state, masked, rowCountsByLoad.keySet());
       baseParts = masked.stream().map(part -> part.withoutLoads(emptyLoads)).toList();
       original.stream().filter(this::isAffected).forEach(removedParts::add);
       replacedLoads.addAll(Part.collectLoadNumbers(removedParts));

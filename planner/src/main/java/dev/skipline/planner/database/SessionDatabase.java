@@ -3,7 +3,6 @@ package dev.skipline.planner.database;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
-import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
