@@ -67,8 +67,8 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
-  public void checkMissingTable(String localName) {
-    catalog.checkMissingTable(localName);
+  public void checkMissingName(String localName) {
+    catalog.checkMissingName(localName);
   }
 
   @Override

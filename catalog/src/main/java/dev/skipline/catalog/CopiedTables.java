@@ -97,13 +97,16 @@ final class CopiedTables {
 
   /**
    * Throws if a copied table had {@code localName}, and another transaction has since made that
-   * name mean the table {@code tableId}, or no table if that is null.
+   * name mean the table {@code tableId}, or nothing if that is null. A missing name may be that of the table's schema.
    */
   void checkName(CatalogState committed, String localName, @Nullable Long tableId) {
     copiesByTable.forEach((copiedId, copy) -> {
       CatalogState snapshot = copy.snapshot;
       String copiedName = snapshot.getTable(copiedId).schema().name();
-      if (snapshot.namespace().getLocalName(copiedName).equals(localName)
+      boolean hadName =
+          snapshot.namespace().getLocalName(copiedName).equals(localName)
+              || (tableId == null && snapshot.namespace().getSchemaName(copiedName).equals(localName));
+      if (hadName
           && (isRenamed(copiedId, snapshot, committed)
               || (tableId != null && isRenamed(tableId, snapshot, committed)))) {
         throw new TransactionConflictException(

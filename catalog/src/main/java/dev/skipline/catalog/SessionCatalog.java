@@ -91,8 +91,8 @@ public final class SessionCatalog implements Catalog {
     var _ = copiedTables.checkMove(client.getCachedState(), tableId, _ -> false);
   }
 
-  /** Checks the same for a statement that would have dropped the table {@code localName}. */
-  public synchronized void checkMissingTable(String localName) {
+  /** Checks the same for a statement that has found no relation or schema {@code localName}. */
+  public synchronized void checkMissingName(String localName) {
     copiedTables.checkName(client.getCachedState(), localName, null);
   }
 

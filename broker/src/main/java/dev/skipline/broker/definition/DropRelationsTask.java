@@ -9,7 +9,6 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
-import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlStatement;
 import java.util.LinkedHashSet;
@@ -43,9 +42,6 @@ record DropRelationsTask(SqlStatement.DropRelations statement) implements Defini
                   statement.ifExists(),
                   found -> getRequirement(found, context));
       if (relation == null) {
-        if (statement.kind() == RelationKind.TABLE) {
-          context.database().checkMissingTable(name.name());
-        }
         continue;
       }
       if (relation.view() != null) {

@@ -25,6 +25,9 @@ record DropSchemasTask(SqlStatement.DropSchemas statement) implements Definition
             .distinct()
             .filter(name -> !statement.ifExists() || context.getNamespace().hasSchema(name))
             .toList();
+    statement.names().stream()
+        .filter(name -> !names.contains(name))
+        .forEach(context.database()::checkMissingName);
     names.forEach(context::checkSchemaOwnership);
     names.forEach(RelationFinder::checkUserSchema);
     if (names.contains(Namespace.PUBLIC_SCHEMA) || names.contains(Namespace.TEMPORARY_SCHEMA)) {

@@ -40,6 +40,7 @@ record RelationFinder(DefinitionContext context) {
                 : null);
     if (relation == null) {
       if (ifExists) {
+        context.database().checkMissingName(name.name());
         return null;
       }
       if (name.schema() != null) {

@@ -302,7 +302,7 @@ final class InMemoryDatabase implements SessionDatabase {
   }
 
   @Override
-  public void checkMissingTable(String localName) {}
+  public void checkMissingName(String localName) {}
 
   @Override
   public void recordCopy(TableSchema table, Snapshot snapshot) {
