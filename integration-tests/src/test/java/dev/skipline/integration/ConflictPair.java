@@ -146,7 +146,9 @@ final class ConflictPair {
             .containsAll(Sets.difference(collectRows(secondOnly), initialRows))) {
       return "later rows were removed";
     }
-    return matchesSerialOrder(actual, false) || matchesSerialOrder(actual, true)
+    // The same rows under the same load ID are a resend, which succeeds and changes nothing.
+    boolean isResend = first == Change.CORRECT_LOAD && second == first && actual.equals(secondOnly);
+    return isResend || matchesSerialOrder(actual, false) || matchesSerialOrder(actual, true)
         ? null
         : "no serial order gives " + actual;
   }

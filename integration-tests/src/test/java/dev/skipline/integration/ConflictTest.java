@@ -85,7 +85,7 @@ class ConflictTest {
   }
 
   @Test
-  void overwriteSucceedsIfAnotherPartNamesALoadWithoutItsRows() throws Exception {
+  void overwriteLeavesNoPartThatNamesALoadWithoutRows() throws Exception {
     try (ConflictFixture fixture = createFixture()) {
       String overwrite =
           "COPY hourly FROM STDIN (FORMAT csv, REPLACE_START '2026-01-01 %1$d:00', REPLACE_END '2026-01-01 %1$d:30')\n2026-01-01 %1$d:10,%2$d\n";
@@ -93,7 +93,7 @@ class ConflictTest {
           fixture,
           "CREATE TABLE hourly (at timestamp, id int) WITH (time_column = 'at')",
           "CREATE INDEX ON hourly (id)",
-          "INSERT INTO hourly VALUES ('2026-01-01 01:00', 1), ('2026-01-01 03:00', 2)",
+          "SET skipline.load_id = 'early'; INSERT INTO hourly VALUES ('2026-01-01 01:00', 1), ('2026-01-01 03:00', 2)",
           "INSERT INTO hourly VALUES ('2026-01-01 01:00', 3), ('2026-01-01 03:00', 4), ('2026-01-01 09:00', 5)",
           "DELETE FROM hourly WHERE id = 5");
       // The first overwrite puts rows 1 and 3 into one part, and row 5 returns in another.
@@ -106,6 +106,7 @@ class ConflictTest {
           overwrite.formatted(9, 7));
       assertThat(fixture.queryRows("SELECT id FROM hourly WHERE id BETWEEN 1 AND 7 ORDER BY id"))
           .containsExactly("1", "6", "7");
+      assertSucceeds(fixture, "ALTER TABLE hourly DROP LOAD 'early'");
     }
   }
 
