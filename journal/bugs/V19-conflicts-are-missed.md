@@ -24,7 +24,8 @@ and a `CheckTable` with that state's version and row count covers the submission
 Limiting a move's check to the days that it removes needs the days that its query read.
 
 **Test.** `ConflictTest.everyPairOfChangesIsSerializableOrFails` runs 380 ordered pairs of 20 changes, the second after each statement of the first. Its oracle is the two
-serial orders on the same cluster. No pair needed a result that only `READ COMMITTED` allows. It also found that `TRUNCATE` missed a restore of expired days,
+serial orders on the same cluster. No pair needed a result that only `READ COMMITTED` allows. The oracle first rejected two equal corrections under one load ID, which are a resend.
+It also found that `TRUNCATE` missed a restore of expired days,
 that a replacement revived a dropped or truncated load, and that a restore in any table failed an erasure. `CompatibilityTest` runs some pairs before `finalize-upgrade`.
 The cases are `replacing_insert_select_revives_erased_rows`, `erasure_misses_concurrent_restore`, `overwrite_ignores_retention_restore` and `overwrite_misses_restored_days`.
 
