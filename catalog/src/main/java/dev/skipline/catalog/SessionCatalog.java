@@ -13,6 +13,7 @@ import dev.skipline.catalog.state.RowConflicts;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
@@ -51,6 +52,7 @@ public final class SessionCatalog implements Catalog {
   private final List<TransactionStep> steps = new ArrayList<>();
   private final CopiedTables copiedTables = new CopiedTables();
   private final Map<Long, User> temporaryOwners = new HashMap<>();
+  private final StagingMemory memory;
   private TemporaryTables temporaryTables = TemporaryTables.EMPTY;
   private @Nullable View view;
 
@@ -58,7 +60,9 @@ public final class SessionCatalog implements Catalog {
   private volatile @Nullable Long stagingVersion;
 
   /** {@code terminateSession} is called when the files of a temporary table have expired. */
-  public SessionCatalog(CatalogClient client, Consumer<SqlException> terminateSession) {
+  public SessionCatalog(
+      CatalogClient client, Consumer<SqlException> terminateSession, MemoryBudget budget) {
+    memory = new StagingMemory(budget);
     this.terminateSession = terminateSession;
     this.client = client;
   }
@@ -361,6 +365,7 @@ public final class SessionCatalog implements Catalog {
     if (step.isTemporary()) {
       var _ = TemporaryTables.extractTables(state);
     }
+    memory.addStep(step.command());
     steps.add(step);
     view = new View(base, state);
   }
@@ -503,6 +508,7 @@ public final class SessionCatalog implements Catalog {
     steps.clear();
     copiedTables.discardCopies(0);
     temporaryTables = remainingTables;
+    memory.finishTransaction(remainingTables);
     temporaryOwners.keySet().retainAll(remainingTables.loads().keySet());
     view = null;
     writeIds.forEach(this::abortWrite);
@@ -516,6 +522,7 @@ public final class SessionCatalog implements Catalog {
     if (!discarded.isEmpty()) {
       collectWriteIds(discarded).forEach(client::abortWrite);
       discarded.clear();
+      memory.rollBackSteps(stepCount);
       view = null;
     }
   }
@@ -523,6 +530,7 @@ public final class SessionCatalog implements Catalog {
   public synchronized void dropTemporaryTables() {
     temporaryTables.writeIds().forEach(client::abortWrite);
     temporaryTables = TemporaryTables.EMPTY;
+    memory.dropTemporaryTables();
     view = null;
   }
 }

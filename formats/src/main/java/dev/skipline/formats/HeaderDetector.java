@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 
 /**
  * Finds the delimiter and the header of a lenient CSV input. An option always wins. Without one, a
@@ -66,6 +67,9 @@ final class HeaderDetector {
   }
 
   TextHeader detectHeader() {
+    if (TarArchiveInputStream.matches(bytes, length)) {
+      throw createFileError("the file is a tar archive; extract it, and load its files");
+    }
     InputBlockReader.Records start =
         skipLines(
             InputBlockReader.Records.NONE,

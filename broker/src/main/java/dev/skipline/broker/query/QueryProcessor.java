@@ -1,7 +1,6 @@
 package dev.skipline.broker.query;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.CatalogFunctions;
 import dev.skipline.broker.pgcatalog.CatalogObjects;
 import dev.skipline.broker.pgcatalog.CatalogSession;
@@ -13,6 +12,7 @@ import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.catalog.state.ResolvedNames;
 import dev.skipline.core.access.Rights;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
@@ -25,11 +25,9 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.View;
 import dev.skipline.core.schema.WorkloadSettings;
-import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
-import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.spill.SpillSpace;
@@ -325,7 +323,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     ComputedTable computed = environment.getComputedTables().get(name);
     if (computed != null) {
       return new NamedRelation.Computed(
-          name, computed.columns(), reader -> readComputedTable(computed, reader));
+          name, computed.columns(), reader -> computed.readRows(this, reader, getMemory()));
     }
     Namespace namespace = snapshot.getNamespace();
     if (!name.isStorable(namespace)) {
@@ -393,16 +391,14 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   }
 
   @Override
-  public void markRestricted() {
-    statement.getContext().getStatistics().markRestricted();
+  public void checkDefinitionIsCurrent(TableSchema table, Securable object, Rights reader) {
+    new SnapshotAccess(snapshot, statement.getLatestTables())
+        .checkDefinition(table, object, reader);
   }
 
-  private Batch readComputedTable(ComputedTable table, Rights reader) {
-    Batch rows =
-        RowCollector.buildBatch(
-            Lists.transform(table.columns(), Column::type), table.source().apply(this, reader));
-    TaskMemory.retainBytes(rows.estimateBytes());
-    return rows;
+  @Override
+  public void markRestricted() {
+    statement.getContext().getStatistics().markRestricted();
   }
 
   @Override
