@@ -97,7 +97,8 @@ final class CopiedTables {
 
   /**
    * Throws if a copied table had {@code localName}, and another transaction has since made that
-   * name mean the table {@code tableId}, or nothing if that is null. A missing name may be that of the table's schema.
+   * name mean the table {@code tableId}, or nothing if that is null. A missing name may be that of
+   * the table's schema.
    */
   void checkName(CatalogState committed, String localName, @Nullable Long tableId) {
     copiesByTable.forEach((copiedId, copy) -> {
@@ -105,7 +106,8 @@ final class CopiedTables {
       String copiedName = snapshot.getTable(copiedId).schema().name();
       boolean hadName =
           snapshot.namespace().getLocalName(copiedName).equals(localName)
-              || (tableId == null && snapshot.namespace().getSchemaName(copiedName).equals(localName));
+              || (tableId == null
+                  && snapshot.namespace().getSchemaName(copiedName).equals(localName));
       if (hadName
           && (isRenamed(copiedId, snapshot, committed)
               || (tableId != null && isRenamed(tableId, snapshot, committed)))) {

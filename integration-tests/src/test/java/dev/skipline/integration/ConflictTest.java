@@ -127,7 +127,9 @@ class ConflictTest {
   @Test
   void moveFailsIfItsSourceIsMissing() throws Exception {
     for (String removal :
-        List.of("ALTER TABLE IF EXISTS calls DROP LOAD 'first'", "DROP SCHEMA IF EXISTS $schema CASCADE")) {
+        List.of(
+            "ALTER TABLE IF EXISTS calls DROP LOAD 'first'",
+            "DROP SCHEMA IF EXISTS $schema CASCADE")) {
       try (ConflictFixture fixture = createFixture()) {
         assertSucceeds(fixture, "BEGIN", "CREATE TABLE public.moved AS TABLE calls");
         fixture.execute("DROP SCHEMA %s CASCADE".formatted(fixture.schema));

@@ -39,8 +39,9 @@ public interface SessionDatabase extends Database {
   void checkMove(TableSchema table);
 
   /**
-   * Call if IF EXISTS finds no relation or schema. Throws 40001 if the transaction has copied a table
-   * that had {@code localName} or was in that schema, and another one has since dropped or renamed it.
+   * Call if IF EXISTS finds no relation or schema. Throws 40001 if the transaction has copied a
+   * table that had {@code localName} or was in that schema, and another one has since dropped or
+   * renamed it.
    */
   void checkMissingName(String localName);
 
