@@ -17,7 +17,6 @@ import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
-import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -62,13 +61,18 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
-  public void recordCopy(Table table, long loadVersion) {
-    catalog.recordCopy(table, loadVersion);
+  public void recordCopy(TableSchema table, Snapshot snapshot) {
+    catalog.recordCopy(table.id(), ((BrokerSnapshot) snapshot).lease());
   }
 
   @Override
   public void checkMove(TableSchema table) {
-    catalog.checkMove(table);
+    catalog.checkMove(table.id());
+  }
+
+  @Override
+  public void checkMissingName(String localName) {
+    catalog.checkMissingName(localName);
   }
 
   @Override

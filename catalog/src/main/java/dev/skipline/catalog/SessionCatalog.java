@@ -1,16 +1,15 @@
 package dev.skipline.catalog;
 
-import static dev.skipline.catalog.state.TransactionRules.countRows;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CommitSplitter;
-import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.NameCollector;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.ResolvedNames;
+import dev.skipline.catalog.state.RowConflicts;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -28,8 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.PSortedMap;
 
 /**
  * One session's view of the catalog: the committed state, its {@link TemporaryTables}, and the
@@ -46,15 +45,12 @@ public final class SessionCatalog implements Catalog {
 
   private record View(CatalogState base, CatalogState state) {}
 
-  /** A table as the transaction first stored rows from it, after {@code stepCount} steps. */
-  private record Copy(int stepCount, long loadVersion, long rowCount) {}
-
   private final CatalogClient client;
   private final Consumer<SqlException> terminateSession;
 
   // Guarded by this.
   private final List<TransactionStep> steps = new ArrayList<>();
-  private final Map<Long, Copy> copiesByTable = new HashMap<>();
+  private final CopiedTables copiedTables = new CopiedTables();
   private final Map<Long, User> temporaryOwners = new HashMap<>();
   private final StagingMemory memory;
   private TemporaryTables temporaryTables = TemporaryTables.EMPTY;
@@ -89,54 +85,45 @@ public final class SessionCatalog implements Catalog {
     }
   }
 
-  /** Lets a later step discard {@code table} only if no other transaction changes its rows. */
-  public synchronized void recordCopy(Table table, long loadVersion) {
-    copiesByTable.putIfAbsent(
-        table.schema().id(), new Copy(steps.size(), loadVersion, countRows(table)));
+  /** Records that the transaction stores rows that it reads from a table in {@code snapshot}. */
+  public synchronized void recordCopy(long tableId, CatalogLease snapshot) {
+    copiedTables.recordCopy(tableId, snapshot.getCommittedState(), steps.size());
   }
 
-  /**
-   * A move of rows would lose a load that its copy lacks, and would double the rows that another
-   * transaction has moved meanwhile.
-   */
-  private synchronized CatalogCommand.CheckTable createDiscardCheck(
-      TableSchema table, long loadVersion) {
-    Copy copy = copiesByTable.get(table.id());
-    if (copy == null) {
-      return new CatalogCommand.CheckTable(table.id(), table.epoch(), loadVersion, null);
-    }
-    CatalogState base = client.getCachedState();
-    long ownRowCountChange =
-        countRows(applySteps(base).getTable(table.id()))
-            - countRows(replaySteps(base, copy.stepCount).getTable(table.id()));
-    return new CatalogCommand.CheckTable(
-        table.id(), table.epoch(), copy.loadVersion, copy.rowCount + ownRowCountChange);
+  /** Checks a DELETE that has found no row, perhaps since another transaction has moved them. */
+  public synchronized void checkMove(long tableId) {
+    var _ = copiedTables.checkMove(client.getCachedState(), tableId, _ -> false);
   }
 
-  /** Checks the same for a move by DELETE, which tolerates later loads that keep all their rows. */
-  public synchronized void checkMove(TableSchema table) {
-    Copy copy = copiesByTable.get(table.id());
-    if (copy == null || table.isTemporary()) {
-      return;
+  /** Checks the same for a statement that has found no relation or schema {@code localName}. */
+  public synchronized void checkMissingName(String localName) {
+    copiedTables.checkName(client.getCachedState(), localName, null);
+  }
+
+  private synchronized List<CatalogCommand.CheckRows> checkMove(Commit commit) {
+    return Stream.ofNullable(copiedTables.checkMove(client.getCachedState(), commit)).toList();
+  }
+
+  /** Returns the preconditions of a change that was resolved at {@code loadVersion}. */
+  private synchronized List<CatalogCommand.CheckRows> createRowChecks(
+      SchemaChange change, List<TableSchema> changedTables, CatalogState after, long loadVersion) {
+    CatalogState committed = client.getCachedState();
+    List<CatalogCommand.CheckRows> checks = new ArrayList<>();
+    if (change instanceof SchemaChange.BeginErasure erasure) {
+      checks.add(
+          new CatalogCommand.CheckRows(erasure.tableId(), erasure.loadVersion(), null, true));
     }
-    CatalogState base = client.getCachedState();
-    PSortedMap<String, LoadRecord> ownLoads = applySteps(base).getLoads(table.id());
-    long expectedRowCount = copy.rowCount;
-    boolean hasConflict = false;
-    for (LoadRecord load : base.getLoads(table.id()).values()) {
-      if (!load.removed() && load.loadVersion() > copy.loadVersion) {
-        expectedRowCount += load.rowCount();
-        hasConflict |= ownLoads.getOrDefault(load.loadId(), load).countDeletedRows() > 0;
+    for (TableSchema table : changedTables) {
+      if (TransactionStep.discardsData(change, table, after)) {
+        checks.add(
+            requireNonNullElse(
+                copiedTables.checkMove(committed, table.id(), null),
+                new CatalogCommand.CheckRows(table.id(), loadVersion, null, false)));
       }
-      hasConflict |= load.restoreVersion() > copy.loadVersion;
     }
-    if (hasConflict
-        || expectedRowCount != countRows(replaySteps(base, copy.stepCount).getTable(table.id()))) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "after this transaction copied table \"%s\", another one has removed or restored rows, or added rows that this one deletes; repeat the transaction",
-          table.name());
-    }
+    // No other transaction can change a table that is temporary or not yet committed.
+    checks.removeIf(check -> committed.findTable(check.tableId()) == null);
+    return checks;
   }
 
   private boolean isStaging() {
@@ -201,12 +188,12 @@ public final class SessionCatalog implements Catalog {
       return base;
     }
     if (view == null || view.base.position() != base.position()) {
-      view = new View(base, replaySteps(base, steps.size()));
+      view = new View(base, replaySteps(base));
     }
     return view.state;
   }
 
-  private CatalogState replaySteps(CatalogState base, int stepCount) {
+  private CatalogState replaySteps(CatalogState base) {
     if (temporaryTables.hasExpiredWrite(base)) {
       // Without the tables, their names would denote the permanent tables that they hide.
       SqlException reason =
@@ -218,7 +205,8 @@ public final class SessionCatalog implements Catalog {
     }
     CatalogState state = temporaryTables.addToState(base);
     try {
-      for (TransactionStep step : steps.subList(0, stepCount)) {
+      for (TransactionStep step : steps) {
+        step.rowChecks().forEach(check -> RowConflicts.checkRows(base, check));
         state = step.applyToState(state);
       }
     } catch (SqlException rejection) {
@@ -284,10 +272,9 @@ public final class SessionCatalog implements Catalog {
     TransactionRules.StepResult trial =
         TransactionRules.tryStep(
             before, CatalogClient.authorizeCommand(command, authorizations), timeMillis);
+    List<TableSchema> changedTables = TransactionStep.listChangedTables(before, trial.state());
     boolean isTemporary =
-        createsTemporaryTable(change)
-            || TransactionStep.listChangedTables(before, trial.state()).stream()
-                .anyMatch(TableSchema::isTemporary);
+        createsTemporaryTable(change) || changedTables.stream().anyMatch(TableSchema::isTemporary);
     if (!isStaging() && !isTemporary) {
       submitDefinition(command, authorizations);
     } else if (isTemporary && change instanceof SchemaChange.ChangeAll(var changes)) {
@@ -303,8 +290,8 @@ public final class SessionCatalog implements Catalog {
       long loadVersion = requireNonNullElse(stagingVersion, before.loadVersion());
       addStep(
           new TransactionStep(
-              TransactionStep.createChecks(
-                  change, before, trial.state(), table -> createDiscardCheck(table, loadVersion)),
+              createRowChecks(change, changedTables, trial.state(), loadVersion),
+              TransactionStep.createChecks(changedTables),
               reserveIds(command, trial),
               authorizations,
               isTemporary,
@@ -373,6 +360,7 @@ public final class SessionCatalog implements Catalog {
           MAX_STEP_COUNT);
     }
     CatalogState base = client.getCachedState();
+    step.rowChecks().forEach(check -> RowConflicts.checkRows(base, check));
     CatalogState state = step.applyToState(applySteps(base));
     if (step.isTemporary()) {
       var _ = TemporaryTables.extractTables(state);
@@ -396,6 +384,11 @@ public final class SessionCatalog implements Catalog {
   public long commitWrite(Commit commit, List<Authorization> statementAuthorizations) {
     List<Authorization> authorizations =
         CommitRequirements.addRequirements(statementAuthorizations, commit, getCachedState());
+    // If others remove or restore rows of its loads from now on, the commit's parts are outdated.
+    List<CatalogCommand.CheckRows> rowChecks = checkMove(commit);
+    if (commit.overwrite() != null) {
+      commit.overwrite().checkNoUndatedRestore(client.getCachedState(), commit.tableId());
+    }
     if (!stagesChanges(commit.tableId())) {
       return client.commitWrite(commit, authorizations);
     }
@@ -409,6 +402,7 @@ public final class SessionCatalog implements Catalog {
     }
     addStep(
         new TransactionStep(
+            rowChecks,
             List.of(),
             commit,
             authorizations,
@@ -468,6 +462,7 @@ public final class SessionCatalog implements Catalog {
       pieces.subList(0, pieces.size() - 1).forEach(client::prepareWrite);
       commands.addAll(step.listCommands(pieces.getLast()));
     }
+    commands.addAll(0, listRowChecks(permanentSteps));
     checkCancellation.run();
     long loadVersion =
         commands.isEmpty()
@@ -476,6 +471,22 @@ public final class SessionCatalog implements Catalog {
     writeIds.forEach(client::forgetWrite);
     finishTransaction(remainingTables);
     return loadVersion;
+  }
+
+  /** Until an upgrade is finalized only the broker can apply them, to the latest state. */
+  private List<CatalogCommand> listRowChecks(List<TransactionStep> selected) {
+    CatalogState committed = client.getCachedState();
+    var checks = selected.stream().flatMap(step -> step.rowChecks().stream()).distinct();
+    if (committed.featureLevel() >= RowConflicts.FEATURE_LEVEL) {
+      return List.copyOf(checks.toList());
+    }
+    synchronized (this) {
+      var _ = applySteps(committed);
+    }
+    return checks
+        .<CatalogCommand>flatMap(
+            check -> Stream.ofNullable(RowConflicts.createLegacyCheck(committed, check)))
+        .toList();
   }
 
   private static CatalogCommand removeNames(CatalogCommand command) {
@@ -495,7 +506,7 @@ public final class SessionCatalog implements Catalog {
     Set<Long> writeIds = collectWriteIds(steps);
     writeIds.addAll(temporaryTables.writeIds());
     steps.clear();
-    copiesByTable.clear();
+    copiedTables.discardCopies(0);
     temporaryTables = remainingTables;
     memory.finishTransaction(remainingTables);
     temporaryOwners.keySet().retainAll(remainingTables.loads().keySet());
@@ -505,7 +516,7 @@ public final class SessionCatalog implements Catalog {
 
   /** Discards all but the first {@code stepCount} steps. */
   public synchronized void rollBackSteps(int stepCount) {
-    copiesByTable.values().removeIf(copy -> copy.stepCount >= stepCount);
+    copiedTables.discardCopies(stepCount);
     List<TransactionStep> discarded =
         steps.subList(Math.min(stepCount, steps.size()), steps.size());
     if (!discarded.isEmpty()) {

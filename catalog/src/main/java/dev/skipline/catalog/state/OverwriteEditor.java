@@ -2,7 +2,6 @@ package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -71,7 +70,7 @@ final class OverwriteEditor {
     Map<Long, Set<Integer>> daysByLoad = groupDaysByLoad(retained);
     for (LoadRecord load : editor.previous.getLoads(commit.tableId()).values()) {
       if (daysByLoad.containsKey(load.loadNumber())
-          && Math.max(load.loadVersion(), load.restoreVersion()) > request.snapshotVersion()) {
+          && RowConflicts.hasNewRows(load, request.snapshotVersion(), editor.previous)) {
         throw RangeOverwrite.createConflictError(load.loadId());
       }
       if (OverwriteRules.mayLackRows(table, load, range)
@@ -206,11 +205,6 @@ final class OverwriteEditor {
           });
     }
     Map<Long, Set<Integer>> daysByLoad = groupDaysByLoad(restoration.listSources());
-    LoadEditor.updateLoads(
-        editor,
-        commit.tableId(),
-        Sets.intersection(daysByLoad.keySet(), restoration.loadNumbers()),
-        load -> load.markRestored(editor.loadVersion, load.rootNumbers()));
     LoadEditor.updateLoads(
         editor,
         commit.tableId(),
