@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
@@ -173,6 +174,47 @@ class RemovedMemberTest {
     assertKnownLoss();
   }
 
+  /** The old disks are from a time when their storage nodes were the only holders. */
+  @Test
+  void formerMembersRefuseToServeAmongMoreThanThreeStorageNodes() throws Exception {
+    cluster = new InProcessCluster(directory, 5);
+    String[] otherNodes = {"storage-3", "storage-4", "storage-5"};
+    cluster.stopNodes(otherNodes);
+    waitUntil(
+        "two holders remain",
+        () -> readState(TIMEOUT).recovery().holderSets().equals(List.of(List.of(1, 2))));
+    String[] rolledBack = {KEPT, EMPTIED, REMOVED, "storage-1", "storage-2"};
+    cluster.stopNodes(rolledBack);
+    for (String name : rolledBack) {
+      cluster.copyDisk(name, name + "-copy");
+    }
+    CompletableFuture.allOf(cluster.launchNodes(rolledBack), cluster.launchNodes(otherNodes))
+        .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+    // The members change while the zone of REMOVED is down.
+    cluster.stopNodes(REMOVED, "storage-3");
+    setOption(KEPT, EMPTIED, REPLACEMENT);
+    cluster.startNodes(REPLACEMENT);
+    setMembers(KEPT, EMPTIED, REPLACEMENT);
+    cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
+    cluster.stopNodes(KEPT, EMPTIED, REPLACEMENT, "storage-1", "storage-2", "storage-4", "storage-5");
+    for (String name : rolledBack) {
+      cluster.copyDisk(name + "-copy", name);
+    }
+
+    setOption(KEPT, EMPTIED, REMOVED);
+    var _ = cluster.launchNodes(rolledBack);
+    waitUntilRefusal("needs answers from 3 storage nodes");
+    // A node without markers, like one that is no holder, still knows the members.
+    cluster.wipeDisk("storage-4/markers");
+    var _ = cluster.launchNodes("storage-4");
+    waitUntilRefusal(cluster.getAddress(REPLACEMENT).toString());
+
+    var _ = cluster.launchNodes("storage-3", "storage-5");
+    waitUntil("the catalog serves", () -> catchThrowable(() -> readState(REFUSAL_TIMEOUT)) == null);
+    assertThat(readTableNames(TIMEOUT)).containsExactly("acknowledged");
+  }
+
   /** Leaves all nodes stopped. Only the replacement and storage-3 then have the table. */
   private void rollBackAcrossReplacement() throws Exception {
     cluster = new InProcessCluster(directory, 3);
@@ -243,12 +285,14 @@ class RemovedMemberTest {
   }
 
   private Set<String> readTableNames(Duration timeout) {
+    return readState(timeout).tables().keySet();
+  }
+
+  private CatalogState readState(Duration timeout) {
     return cluster
         .createConnection()
         .callLeader(CatalogProtocol.GET_SNAPSHOT, Empty.INSTANCE, timeout)
-        .toState()
-        .tables()
-        .keySet();
+        .toState();
   }
 
   /** Sets the {@code --catalog} option of the nodes that start next. */

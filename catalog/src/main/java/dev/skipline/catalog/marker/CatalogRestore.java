@@ -262,6 +262,9 @@ record CatalogRestore(
   private boolean checkComplete(RestoreRequest request, RollForward found, List<Reply> replies) {
     String problem =
         found.problem() != null ? found.problem() : findMissingNodes(found.state(), replies);
+    if (problem == null) {
+      problem = new ReadQuorum(found.state(), replies).findNewerMemberList();
+    }
     if (problem == null && found.state().clusterId().equals(current.clusterId())) {
       // This catalog was not lost, so it may be a member's old disk beside a working group.
       problem = findOtherQuorum.apply(found.state());

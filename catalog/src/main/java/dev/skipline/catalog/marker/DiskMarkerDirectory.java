@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps markers in {@code markers}. The file {@code markers.reserve} holds space for them, so that
+ * Keeps markers or the member list in a subdirectory. The file {@code markers.reserve} holds space for them, so that
  * a cluster whose disks are full can still mark the commits that free space.
  */
 final class DiskMarkerDirectory implements MarkerDirectory, AutoCloseable {
@@ -31,8 +31,8 @@ final class DiskMarkerDirectory implements MarkerDirectory, AutoCloseable {
   private final WriteGate writeGate;
   private volatile BooleanSupplier hasOwnIdentity = () -> false;
 
-  DiskMarkerDirectory(Path dataDirectory) throws IOException {
-    directory = dataDirectory.resolve("markers");
+  DiskMarkerDirectory(Path dataDirectory, String subdirectoryName) throws IOException {
+    directory = dataDirectory.resolve(subdirectoryName);
     reserve = dataDirectory.resolve("markers.reserve");
     writeGate = new WriteGate(directory);
     DurableFiles.createDirectories(directory);

@@ -231,7 +231,13 @@ public final class HistoryVerifier {
     if (failure == null) {
       failure = findGreaterLog(found.state(), quorum);
     }
-    return failure != null ? failure : findHiddenMemberChange(found.state(), quorum, replies);
+    if (failure == null) {
+      failure = quorum.findNewerMemberList();
+    }
+    if (failure == null) {
+      failure = findHiddenMemberChange(found.state(), quorum, replies);
+    }
+    return failure != null ? failure : quorum.findMissingMemberLists();
   }
 
   /**

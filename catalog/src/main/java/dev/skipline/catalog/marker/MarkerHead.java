@@ -11,7 +11,7 @@ import java.util.Comparator;
  * entry of the other.
  *
  * @param fingerprint a hash of the request that produced {@code position}; 0 in the markers of
- *     releases that had no epochs
+ *     releases that had no epochs, and if the request is no longer known
  */
 public record MarkerHead(long epoch, long position, long fingerprint)
     implements Comparable<MarkerHead> {
@@ -25,6 +25,14 @@ public record MarkerHead(long epoch, long position, long fingerprint)
         state.recovery().epoch(),
         state.position(),
         hashRequestId(state.getRequestId(state.position())));
+  }
+
+  /** Returns the head at which the recovery information of {@code state} last changed. */
+  static MarkerHead ofRecoveryInfo(CatalogState state) {
+    long position = state.recovery().position();
+    String requestId = state.getRequestId(position);
+    return new MarkerHead(
+        state.recovery().epoch(), position, requestId.isEmpty() ? 0 : hashRequestId(requestId));
   }
 
   /** Returns whether {@code state} is known to descend from this head. */

@@ -1,8 +1,13 @@
 package dev.skipline.catalog.marker;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +65,24 @@ final class MarkerHolders {
         state.nodes().keySet().stream().filter(id -> !answeredIds.contains(id)).count();
     long emptyCount = holders.stream().filter(id -> !intactIds.contains(id)).count();
     return absentCount > 0 && absentCount + emptyCount >= COPY_COUNT;
+  }
+
+  /**
+   * Returns how many of {@code nodes} must answer a verification, so that one has the newest member
+   * list although two disks are old. If enough nodes remain after an outage, of two nodes or of one
+   * of several zones, the count also allows for those that missed the list in such an outage. With
+   * three nodes or fewer it is 0, since two old disks look like a restart with one node down.
+   */
+  static int getMemberListQuorum(List<StorageNodeInfo> nodes) {
+    if (nodes.size() <= COPY_COUNT) {
+      return 0;
+    }
+    Collection<Long> zoneSizes =
+        nodes.stream().collect(groupingBy(StorageNodeInfo::zone, counting())).values();
+    int outageSize = (int) Math.max(2, zoneSizes.size() > 1 ? Collections.max(zoneSizes) : 0);
+    return nodes.size() - outageSize >= outageSize + COPY_COUNT
+        ? outageSize + COPY_COUNT
+        : COPY_COUNT;
   }
 
   static boolean areNearlyAllLive(CatalogState state) {

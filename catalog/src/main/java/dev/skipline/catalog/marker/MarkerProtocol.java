@@ -28,25 +28,42 @@ public final class MarkerProtocol {
   record EntryBatch(List<CatalogEntry> entries) {}
 
   /**
+   * The catalog members as of a marked entry. Every storage node keeps the newest that it has seen.
+   *
+   * @param head the last change of the recovery information
+   * @param memberSets empty if the node's copy is damaged
+   */
+  public record MemberList(MarkerHead head, List<List<NodeAddress>> memberSets) {}
+
+  /**
    * What a node stores.
    *
    * @param promisedEpoch the node ignores markers of earlier epochs
    * @param head the end of the entries that follow the newest snapshot without a gap
    * @param isDamaged whether a marker that leads to {@code head} was unreadable when last verified
    * @param catalogMembers in the reply to a promise, see {@code CatalogConnection.getLastMembers}
+   * @param memberList in the reply to a promise, unless the node has none
+   * @param isEmpty in the reply to a promise, whether the disk has neither an identity nor markers
    */
   public record Coverage(
       long promisedEpoch,
       long snapshotPosition,
       MarkerHead head,
       boolean isDamaged,
-      @Tag(Tag.FIRST_HINT) @Nullable List<NodeAddress> catalogMembers) {
+      @Tag(Tag.FIRST_HINT) @Nullable List<NodeAddress> catalogMembers,
+      @Nullable MemberList memberList,
+      boolean isEmpty) {
     Coverage(long promisedEpoch, long snapshotPosition, MarkerHead head, boolean isDamaged) {
-      this(promisedEpoch, snapshotPosition, head, isDamaged, null);
+      this(promisedEpoch, snapshotPosition, head, isDamaged, null, null, false);
     }
 
     Coverage withCatalogMembers(List<NodeAddress> members) {
-      return new Coverage(promisedEpoch, snapshotPosition, head, isDamaged, members);
+      return new Coverage(promisedEpoch, snapshotPosition, head, isDamaged, members, memberList, isEmpty);
+    }
+
+    Coverage withDiskState(@Nullable MemberList list, boolean hasIdentity) {
+      return new Coverage(
+          promisedEpoch, snapshotPosition, head, isDamaged, catalogMembers, list, !hasIdentity && !hasMarkers());
     }
 
     public boolean hasMarkers() {
@@ -63,8 +80,17 @@ public final class MarkerProtocol {
     }
   }
 
-  /** Raises the promised epoch to {@code epoch}, which 0 never does. */
-  public record PromiseRequest(Target target, long epoch) {}
+  /**
+   * Raises the promised epoch to {@code epoch}, which 0 never does.
+   *
+   * @param memberList stored before the reply, unless the node has a newer one
+   */
+  public record PromiseRequest(
+      Target target, long epoch, @Tag(Tag.FIRST_HINT) @Nullable MemberList memberList) {
+    PromiseRequest(Target target, long epoch) {
+      this(target, epoch, null);
+    }
+  }
 
   /** Stores {@code marker}; a batch only if it extends {@code base} or a head of its own epoch. */
   public record WriteRequest(Target target, MarkerHead base, Marker marker) {}

@@ -38,6 +38,7 @@ public final class MarkerService implements AutoCloseable {
   private final RpcClient rpc;
   private final CatalogConnection catalog;
   private final DiskMarkerDirectory directory;
+  private final DiskMarkerDirectory memberListDirectory;
   private final MarkerStore store;
   private final ScheduledExecutorService announcer =
       Executors.newSingleThreadScheduledExecutor(
@@ -67,8 +68,9 @@ public final class MarkerService implements AutoCloseable {
     this.dataDirectory = dataDirectory;
     this.rpc = rpc;
     this.catalog = catalog;
-    directory = new DiskMarkerDirectory(dataDirectory);
-    store = new MarkerStore(directory, clusterId, nodeId);
+    directory = new DiskMarkerDirectory(dataDirectory, "markers");
+    memberListDirectory = new DiskMarkerDirectory(dataDirectory, "member-list");
+    store = new MarkerStore(directory, new MemberListStore(memberListDirectory), clusterId, nodeId);
     server.registerBlocking(
         MarkerProtocol.PROMISE,
         request -> store.promiseEpoch(request).withCatalogMembers(catalog.getLastMembers()));
@@ -84,6 +86,7 @@ public final class MarkerService implements AutoCloseable {
   /** A replaced data directory counts as the node's volume if {@code check} returns true. */
   public void setIdentityCheck(BooleanSupplier check) {
     directory.setIdentityCheck(check);
+    memberListDirectory.setIdentityCheck(check);
   }
 
   /** Call it once the RPC server listens. */
@@ -182,5 +185,6 @@ public final class MarkerService implements AutoCloseable {
     announcer.shutdownNow();
     verifier.shutdown();
     directory.close();
+    memberListDirectory.close();
   }
 }

@@ -69,6 +69,7 @@ final class MarkerStore {
           Comparator.comparing(MarkerFile::head).thenComparingLong(MarkerFile::fromPosition));
   private final Set<MarkerFile> damagedFiles = new HashSet<>();
   private final Set<String> flagNames = new TreeSet<>();
+  private final MemberListStore memberLists;
   private long promisedEpoch;
 
   private @Nullable String clusterId;
@@ -76,9 +77,10 @@ final class MarkerStore {
   private @Nullable Integer assumedNodeId;
 
   /** {@code clusterId} and {@code nodeId} are null if the node's disk has no identity. */
-  MarkerStore(MarkerDirectory directory, @Nullable String clusterId, @Nullable Integer nodeId)
+  MarkerStore(MarkerDirectory directory, MemberListStore memberLists, @Nullable String clusterId, @Nullable Integer nodeId)
       throws IOException {
     this.directory = directory;
+    this.memberLists = memberLists;
     this.clusterId = clusterId;
     this.nodeId = nodeId;
     incarnationId = clusterId;
@@ -218,6 +220,7 @@ final class MarkerStore {
 
   /** Returns to the state of an empty disk. */
   synchronized void deleteAll() throws IOException {
+    memberLists.deleteList();
     for (String name : directory.listNames()) {
       directory.deleteFile(name);
     }
@@ -237,7 +240,10 @@ final class MarkerStore {
       replaceFlag(PROMISE_NAME, "promise." + request.epoch());
       promisedEpoch = request.epoch();
     }
-    return getCoverage();
+    if (request.memberList() != null) {
+      memberLists.storeList(request.memberList());
+    }
+    return getCoverage().withDiskState(memberLists.findList(), nodeId != null);
   }
 
   private void replaceFlag(Pattern pattern, String name) throws IOException {

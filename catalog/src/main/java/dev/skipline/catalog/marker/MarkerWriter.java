@@ -76,6 +76,7 @@ public final class MarkerWriter {
   private final LeaderLog log;
   private final Transport transport;
   private final Executor executor;
+  private final MemberListWriter memberLists;
 
   // Guarded by this.
   private final Map<Integer, Holder> holders = new TreeMap<>();
@@ -94,6 +95,7 @@ public final class MarkerWriter {
     this.log = log;
     this.transport = transport;
     this.executor = executor;
+    memberLists = new MemberListWriter(log, transport, executor);
   }
 
   /**
@@ -109,6 +111,7 @@ public final class MarkerWriter {
     holders.clear();
     unservedLogs.clear();
     servedLog = null;
+    memberLists.reset();
   }
 
   /** Returns whether the request may be acknowledged. */
@@ -159,6 +162,19 @@ public final class MarkerWriter {
       }
     }
     advanceMarkers();
+    memberLists.startWrites();
+  }
+
+  /** Announces {@code members}, and waits until that is marked and on the live storage nodes. */
+  public void publishMembers(List<NodeAddress> members) throws InterruptedException {
+    CommandResult result = announceMembers(members);
+    awaitMarked(result);
+    memberLists.awaitStored(result.position());
+  }
+
+  /** Returns whether the live storage nodes have the member list of {@code position}. */
+  boolean isMemberListStored(long position) {
+    return memberLists.listPendingNodes(position).isEmpty();
   }
 
   /** Records {@code members} beside the current ones, until {@link #endMemberChange}. */

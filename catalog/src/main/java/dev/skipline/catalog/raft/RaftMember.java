@@ -37,7 +37,6 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -316,16 +315,7 @@ public final class RaftMember implements AutoCloseable {
   }
 
   private TermIndex getLastEntry() {
-    TermIndex logged;
-    try {
-      logged = division.getRaftLog().getLastEntryTermIndex();
-    } catch (IllegalStateException closed) {
-      throw new SqlException(
-          SqlState.CLUSTER_UNAVAILABLE, "catalog member " + self + " has closed its log", closed);
-    }
-    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-    TermIndex snapshotted = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
-    return logged != null && logged.compareTo(snapshotted) > 0 ? logged : snapshotted;
+    return transport.getLastEntry(division);
   }
 
   /** Blocks until {@code record} is committed and applied on this member. */

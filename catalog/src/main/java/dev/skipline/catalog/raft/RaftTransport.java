@@ -45,6 +45,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,24 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
+  private RaftServer.Division getDivision() throws IOException {
+    return requireNonNull(server).getDivision(logId.toGroupId());
+  }
+
+  /** Returns the last entry of the log of {@code division}, or of its snapshot. */
+  TermIndex getLastEntry(RaftServer.Division division) {
+    TermIndex logged;
+    try {
+      logged = division.getRaftLog().getLastEntryTermIndex();
+    } catch (IllegalStateException closed) {
+      throw new SqlException(
+          SqlState.CLUSTER_UNAVAILABLE, "catalog member " + self + " has closed its log", closed);
+    }
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    TermIndex snapshotted = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
+    return logged != null && logged.compareTo(snapshotted) > 0 ? logged : snapshotted;
+  }
+
   boolean hasRecentLeaderContact() {
     return System.nanoTime() - leaderContactNanos < MAX_LEADER_SILENCE_NANOS;
   }
@@ -133,7 +152,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   Reply handleRequestVote(Envelope envelope) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(envelope.message());
     checkRequest(request.getServerRequest(), acceptsCandidate(request));
-    RoleRepair.enableVoting(requireNonNull(server).getDivision(logId.toGroupId()));
+    RoleRepair.enableVoting(getDivision());
     RequestVoteReplyProto reply = requireNonNull(server).requestVote(request);
     if (!request.getPreVote()) {
       stateMachine.getDirectorySync().syncVote();
@@ -147,7 +166,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
    */
   synchronized Reply handleAppendEntries(Envelope envelope) throws IOException {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(envelope.message());
-    checkLeader(request.getServerRequest(), request.getLeaderTerm());
+    checkLeader(envelope, request.getServerRequest(), request.getLeaderTerm());
     AppendEntriesReplyProto reply = requireNonNull(server).appendEntries(request);
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       stateMachine.getDirectorySync().syncLog(request.getLeaderTerm());
@@ -159,7 +178,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   Reply handleInstallSnapshot(Envelope envelope) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(envelope.message());
-    checkLeader(request.getServerRequest(), request.getLeaderTerm());
+    checkLeader(envelope, request.getServerRequest(), request.getLeaderTerm());
     InstallSnapshotReplyProto reply = requireNonNull(server).installSnapshot(request);
     if (request.getSnapshotChunk().getDone()) {
       stateMachine.getDirectorySync().syncSnapshots();
@@ -167,9 +186,20 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     return new Reply(reply.toByteArray(), fences.getTokens());
   }
 
-  private void checkLeader(RaftRpcRequestProto header, long term) {
+  private void checkLeader(Envelope envelope, RaftRpcRequestProto header, long term)
+      throws IOException {
     RecoveryFloor known = floor;
     checkRequest(header, known != null && known.acceptsLeader(term));
+    RaftPeerId leaderId = RaftPeerId.valueOf(header.getRequestorId());
+    if (envelope.markedPosition() == LeaderLog.UNVERIFIED
+        && getDivision().getRaftConf().getPeer(leaderId) == null
+        && requireNonNull(known).refusesUnknownLeader(getLastEntry(getDivision()))) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "the unverified leader %s is no member in the log of catalog member %s",
+          RaftSettings.toAddress(leaderId),
+          self);
+    }
     leaderContactNanos = System.nanoTime();
     backoff.recordAppend(term);
   }

@@ -48,6 +48,15 @@ public record RecoveryFloor(long term, TermIndex lastEntry, boolean voter) {
     return leaderTerm >= term;
   }
 
+  /**
+   * Returns whether the member refuses an unverified leader that is no voter in its log, which ends
+   * with {@code ownLastEntry}. Removed members with old disks can elect one, and it would overwrite
+   * the entries since their removal. A log below the floor may itself have outdated voters.
+   */
+  public boolean refusesUnknownLeader(TermIndex ownLastEntry) {
+    return ownLastEntry.getIndex() >= 0 && ownLastEntry.compareTo(lastEntry) >= 0;
+  }
+
   /** Applies to the member's own candidacy too. A pre-vote is no promise, so its term is free. */
   public boolean acceptsCandidate(
       long candidateTerm, TermIndex candidateLastEntry, boolean preVote) {

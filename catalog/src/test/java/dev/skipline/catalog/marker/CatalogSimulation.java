@@ -64,10 +64,20 @@ final class CatalogSimulation {
     members = catalog.members.getFirst().configuredMembers;
     faults = new SimulatedFaults(this);
     operator = new SimulatedOperator(this);
-    for (int port = 3 + random.nextInt(6); port > 0; port--) {
+    createNodes(3 + random.nextInt(6));
+  }
+
+  /** Replaces the storage nodes, none of which has started, with others in three zones. */
+  void createNodes(int nodeCount) {
+    nodes.clear();
+    for (int port = nodeCount; port > 0; port--) {
       nodes.add(
           new SimulatedStorageNode(new NodeAddress("node.invalid", port), "zone-" + port % 3));
     }
+  }
+
+  int getReplicaCount() {
+    return Math.min(3, nodes.size());
   }
 
   /** Returns a simulation of three members and three storage nodes, none of them started. */

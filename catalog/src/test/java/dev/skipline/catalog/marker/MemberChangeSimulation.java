@@ -26,6 +26,7 @@ final class MemberChangeSimulation {
   private static final int ROUND_COUNT = 3;
   private static final int SHORT_HEALING_STEPS = 150;
   private static final int MAX_HEALING_STEPS = 400;
+  private static final int STEPS_PER_START = 40;
 
   /** The disks of all members and of all storage nodes at one time. */
   private record DiskCopies(
@@ -144,6 +145,97 @@ final class MemberChangeSimulation {
     if (!awaitLoads(MAX_HEALING_STEPS)) {
       throw new AssertionError("the cluster does not heal" + simulation.operator.describeState());
     }
+  }
+
+  /**
+   * Changes the members, and then starts the former ones with their old disks and options. Two
+   * storage nodes have old disks and start first; the others follow one at a time. The old disks
+   * may be from a time when few nodes were up, so that those were the only holders.
+   *
+   * @param hasOutage whether a zone or two nodes are down from before the change until the rollback
+   */
+  void runRollbackOfAllFormerMembers(int nodeCount, boolean hasOutage) {
+    simulation.createNodes(nodeCount);
+    simulation.operator.healCluster();
+    catalog.isCalledByClients = member -> !hasOtherCluster(member);
+    List<NodeAddress> former = simulation.members;
+    List<SimulatedStorageNode> nodes = shuffle(simulation.nodes);
+    int oldCount = Math.min(2, nodeCount);
+    int upCount = random.nextBoolean() ? nodeCount : Math.min(nodeCount, 2 + random.nextInt(2));
+    simulation.trace.add(upCount + " nodes are up when the disks are copied");
+    nodes.subList(upCount, nodeCount).forEach(SimulatedStorageNode::stop);
+    simulation.runSteps(SHORT_HEALING_STEPS);
+    copyDisks();
+    DiskCopies old = copies.getFirst();
+    healCluster();
+
+    List<SimulatedStorageNode> absentNodes = hasOutage ? chooseOutage() : List.of();
+    absentNodes.forEach(SimulatedStorageNode::stop);
+    // A single member restarts before it grows, and then needs every holder.
+    simulation.runSteps(former.size() == 1 ? SHORT_HEALING_STEPS : random.nextInt(20));
+    do {
+      changeMembers(1, 4);
+    } while (Set.copyOf(simulation.members).equals(Set.copyOf(former)));
+    awaitLoadAfterChange();
+    stopCluster();
+
+    List<Disk> currentDisks = catalog.members.stream().map(member -> member.disk).toList();
+    for (NodeAddress address : former) {
+      Member member = catalog.getMember(address);
+      member.disk = old.memberDisks().get(catalog.members.indexOf(member));
+      restartWithOption(member, former);
+    }
+    nodes.forEach(node -> node.catalogMembers = former);
+    for (SimulatedStorageNode node : nodes.subList(0, oldCount)) {
+      node.replaceDisk(old.nodeDisks().get(simulation.nodes.indexOf(node)).copy());
+      node.start();
+    }
+    absentNodes.forEach(SimulatedStorageNode::start);
+    for (SimulatedStorageNode node : shuffle(nodes.subList(oldCount, nodeCount))) {
+      simulation.runSteps(STEPS_PER_START);
+      node.start();
+    }
+    simulation.runSteps(STEPS_PER_START);
+
+    if (findServingLeader() != null) {
+      // They include most current members, and have rolled forward from the markers.
+      simulation.members = former;
+    } else {
+      catalog.members.forEach(Member::stop);
+      catalog.members.forEach(
+          member -> member.disk = currentDisks.get(catalog.members.indexOf(member)));
+      simulation.members.stream().map(catalog::getMember).forEach(this::correctOption);
+    }
+    healCluster();
+  }
+
+  /** Returns a zone or two nodes, but leaves enough for loads. */
+  private List<SimulatedStorageNode> chooseOutage() {
+    String zone = simulation.chooseElement(simulation.nodes).zone;
+    Stream<SimulatedStorageNode> nodes =
+        random.nextBoolean()
+            ? simulation.nodes.stream().filter(node -> node.zone.equals(zone))
+            : shuffle(simulation.nodes).stream().limit(2);
+    List<SimulatedStorageNode> absentNodes =
+        nodes.limit(simulation.nodes.size() - simulation.getReplicaCount()).toList();
+    simulation.trace.add("outage of " + absentNodes.stream().map(node -> node.disk.nodeId).toList());
+    return absentNodes;
+  }
+
+  /** Runs until {@code set-members} would have returned, and a load is acknowledged. */
+  private void awaitLoadAfterChange() {
+    int loadCount = simulation.workload.acknowledgedLoadCount;
+    for (int step = 0; step < 2 * MAX_HEALING_STEPS; step++) {
+      simulation.runStep();
+      SimulatedLeader leader = findServingLeader();
+      if (leader != null
+          && simulation.workload.acknowledgedLoadCount > loadCount
+          && leader.getState().recovery().memberSets().size() == 1
+          && leader.writer.isMemberListStored(leader.getState().recovery().position())) {
+        return;
+      }
+    }
+    throw new AssertionError("no load is acknowledged" + simulation.operator.describeState());
   }
 
   private void copyDisks() {

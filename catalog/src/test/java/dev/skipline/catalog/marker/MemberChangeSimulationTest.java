@@ -1,9 +1,14 @@
 package dev.skipline.catalog.marker;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Set skipline.seedCount for a longer run. */
@@ -36,6 +41,37 @@ class MemberChangeSimulationTest {
     assertThatNoException()
         .as(() -> run.simulation.trace.toString())
         .isThrownBy(run::runRollbackBesideAddedMember);
+  }
+
+  @ParameterizedTest(name = "{0} nodes, outage {1}")
+  @CsvSource({"4, false", "5, false", "6, false", "7, false", "8, false", "9, true"})
+  void keepsLoadsAndHealsAfterARollbackOfAllFormerMembers(int nodeCount, boolean hasOutage) {
+    for (long seed = 0; seed < CatalogSimulationTest.SEED_COUNT / 4; seed++) {
+      MemberChangeSimulation run = new MemberChangeSimulation(seed, false);
+      run.simulation.trace.add("seed " + seed);
+      assertThatNoException()
+          .as(() -> run.simulation.trace.toString())
+          .isThrownBy(() -> run.runRollbackOfAllFormerMembers(nodeCount, hasOutage));
+    }
+  }
+
+  /**
+   * An expected failure: see journal/bugs/K1-member-list.md. Every run completes its change of
+   * members, also during an outage, and some run then serves the old state.
+   */
+  @ParameterizedTest(name = "{0} nodes, outage {1}")
+  @CsvSource({"1, false", "2, false", "3, false", "4, true", "6, true"})
+  void losesLoadsWithTooFewNodes(int nodeCount, boolean hasOutage) {
+    List<Throwable> violations =
+        LongStream.range(0, 10)
+            .mapToObj(seed -> new MemberChangeSimulation(seed, false))
+            .map(run -> catchThrowable(() -> run.runRollbackOfAllFormerMembers(nodeCount, hasOutage)))
+            .filter(Objects::nonNull)
+            .toList();
+    assertThat(violations)
+        .as("if K1 no longer fails, update its row in docs/known-issues.md")
+        .isNotEmpty()
+        .allSatisfy(violation -> assertThat(violation).hasMessageContaining("lacks the loads"));
   }
 
   /** Two old storage disks are a read quorum only among three. */

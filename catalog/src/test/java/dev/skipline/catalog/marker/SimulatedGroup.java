@@ -144,7 +144,11 @@ final class SimulatedGroup {
       return isReachable()
           && floor != null
           && disk.logId().equals(other.disk.logId())
-          && getTerm() <= other.disk.term();
+          && getTerm() <= other.disk.term()
+          && (equals(other)
+              || hasVoter(other.address)
+              || other.markedPosition != LeaderLog.UNVERIFIED
+              || !floor.refusesUnknownLeader(getLastEntry()));
     }
 
     boolean hasLeader() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One term of a member, with the real {@link MarkerWriter} and {@link HistoryVerifier}. */
 final class SimulatedLeader implements LeaderLog {
-  private record Waiter(CommandResult result, LongConsumer onAcknowledgement) {}
+  private record Waiter(CommandResult result, boolean isMemberChange, LongConsumer onAcknowledgement) {}
 
   final MarkerWriter writer;
   final HistoryVerifier history;
@@ -47,7 +47,7 @@ final class SimulatedLeader implements LeaderLog {
             writer,
             member.announcements,
             new CatalogCommand.Initialize(
-                "cluster-" + simulation.createId(), TestCatalog.ADMINISTRATOR, 3),
+                "cluster-" + simulation.createId(), TestCatalog.ADMINISTRATOR, simulation.getReplicaCount()),
             // The operator may change an option without a restart.
             new ForwardingList<>() {
               @Override
@@ -62,7 +62,7 @@ final class SimulatedLeader implements LeaderLog {
     history.checkVerified();
     CommandResult result = commitRequest(command);
     if (result.errorState() == null) {
-      waiters.add(new Waiter(result, onAcknowledgement));
+      waiters.add(new Waiter(result, false, onAcknowledgement));
     }
     writer.advanceMarkers();
     return result;
@@ -70,7 +70,8 @@ final class SimulatedLeader implements LeaderLog {
 
   void acknowledgeRequests() {
     for (Waiter waiter : List.copyOf(waiters)) {
-      if (writer.isMarked(waiter.result())) {
+      if (writer.isMarked(waiter.result())
+ && (!waiter.isMemberChange() || writer.isMemberListStored(waiter.result().position()))) {
         waiters.remove(waiter);
         waiter.onAcknowledgement().accept(waiter.result().value());
       }
@@ -83,6 +84,7 @@ final class SimulatedLeader implements LeaderLog {
     waiters.add(
         new Waiter(
             writer.announceMembers(members),
+            true,
             _ -> {
               try {
                 if (getVoterSets().size() == 1

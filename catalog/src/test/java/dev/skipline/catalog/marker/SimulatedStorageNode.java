@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A storage process with the real {@link MarkerStore} on a disk in memory. */
 final class SimulatedStorageNode {
-  static final class Disk implements MarkerDirectory {
+  static final class Disk {
     final Map<String, byte[]> markers = new TreeMap<>();
+    final Map<String, byte[]> memberLists = new TreeMap<>();
     final Set<FileId> files = new LinkedHashSet<>();
     @Nullable String clusterId;
     @Nullable Integer nodeId;
@@ -28,30 +29,41 @@ final class SimulatedStorageNode {
     Disk copy() {
       Disk copy = new Disk();
       copy.markers.putAll(markers);
+      copy.memberLists.putAll(memberLists);
       copy.files.addAll(files);
       copy.clusterId = clusterId;
       copy.nodeId = nodeId;
       return copy;
     }
 
+    MarkerStore openStore() throws IOException {
+      return new MarkerStore(
+          new MemoryDirectory(markers),
+          new MemberListStore(new MemoryDirectory(memberLists)),
+          clusterId,
+          nodeId);
+    }
+  }
+
+  record MemoryDirectory(Map<String, byte[]> contents) implements MarkerDirectory {
     @Override
     public List<String> listNames() {
-      return List.copyOf(markers.keySet());
+      return List.copyOf(contents.keySet());
     }
 
     @Override
     public byte[] readFile(String name) {
-      return requireNonNull(markers.get(name));
+      return requireNonNull(contents.get(name));
     }
 
     @Override
     public void writeFile(String name, byte[] content) {
-      markers.put(name, content);
+      contents.put(name, content);
     }
 
     @Override
     public void deleteFile(String name) {
-      markers.remove(name);
+      contents.remove(name);
     }
   }
 
@@ -79,7 +91,7 @@ final class SimulatedStorageNode {
 
   void start() {
     try {
-      store = store != null ? store : new MarkerStore(disk, disk.clusterId, disk.nodeId);
+      store = store != null ? store : disk.openStore();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -118,9 +130,9 @@ final class SimulatedStorageNode {
   Object handleRequest(Object request, boolean ignoresIncarnation) throws IOException {
     MarkerStore running = requireNonNull(store);
     return switch (request) {
-      case PromiseRequest(Target target, long epoch) ->
+      case PromiseRequest(Target target, long epoch, var memberList) ->
           running
-              .promiseEpoch(new PromiseRequest(getTarget(target, ignoresIncarnation), epoch))
+              .promiseEpoch(new PromiseRequest(getTarget(target, ignoresIncarnation), epoch, memberList))
               .withCatalogMembers(catalogMembers);
       case WriteRequest(Target target, var base, var marker) ->
           running.writeMarker(

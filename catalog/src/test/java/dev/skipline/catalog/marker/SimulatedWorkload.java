@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedWorkload {
   static final String TABLE_NAME = "calls";
-  private static final int REPLICA_COUNT = 3;
 
   /** An open write: a compaction of {@code sources}, or a load if there are none. */
   private static final class Write {
@@ -146,7 +145,7 @@ final class SimulatedWorkload {
     List<Integer> replicas = new ArrayList<>();
     for (StorageNodeInfo node : nodes) {
       SimulatedStorageNode target = simulation.findRunningNode(node.address());
-      if (replicas.size() < REPLICA_COUNT
+      if (replicas.size() < simulation.getReplicaCount()
           && node.isWritable()
           && target != null
           && (target.isRunningAs(node.id()) || simulation.oldRule == OldRule.UNNAMED_UPLOADS)) {
@@ -155,7 +154,7 @@ final class SimulatedWorkload {
       }
     }
     write.file = new StoredFile(id, 1, 0, List.copyOf(replicas));
-    return replicas.size() == REPLICA_COUNT;
+    return replicas.size() == simulation.getReplicaCount();
   }
 
   private void commitWrite(SimulatedLeader leader, Write write, StoredFile file) {
@@ -174,7 +173,7 @@ final class SimulatedWorkload {
     if (simulation.oldRule != OldRule.UNCONFIRMED_REPLICAS
         && simulation.oldRule != OldRule.UNNAMED_UPLOADS) {
       CatalogState state = readState(leader);
-      boolean isConfirmed = countCopies(state, file) == REPLICA_COUNT;
+      boolean isConfirmed = countCopies(state, file) == simulation.getReplicaCount();
       commit =
           commit.withConfirmedReplicas(
               same -> same, (isConfirmed ? state : write.plannedState).position());
@@ -259,7 +258,7 @@ final class SimulatedWorkload {
                     .filter(file -> file.id().equals(id))
                     .anyMatch(file ->
                         file.replicas().contains(nodeId)
-                            || countCopies(state, file) < REPLICA_COUNT);
+                            || countCopies(state, file) < simulation.getReplicaCount());
         if (!isUnconfirmed && node.disk.files.remove(id)) {
           deletionCount++;
           if (simulation.nodes.stream().noneMatch(other -> other.disk.files.contains(id))) {
