@@ -3,6 +3,7 @@ package dev.skipline.integration;
 import static dev.skipline.integration.StorageFaults.generateCsv;
 import static dev.skipline.integration.StorageFaults.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,34 @@ class DriveTest {
       }
       String segment = faults.queryUncached("SELECT segment_id FROM system.segments");
       assertThat(faults.listHolders(segment)).hasSize(3);
+    }
+  }
+
+  @Test
+  void filesOfAFailedDriveAreLostOnlyOnceItsNodeIsDrained() throws Exception {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      StorageFaults faults = new StorageFaults(cluster);
+      faults.runAdmin("set-replicas", "1");
+      cluster.executeSql("CREATE TABLE t AS SELECT 1 AS v");
+      String nodeId = faults.queryUncached("SELECT replicas[1] FROM system.segments");
+      String node = faults.readStorageNodeId("storage-1").equals(nodeId) ? "storage-1" : "storage-2";
+      Path files = cluster.getDataDirectory(node).resolve("files");
+      Path detached = files.resolveSibling("detached");
+      String stateSql = "SELECT state FROM system.missing_files WHERE holds_rows";
+
+      // The first query usually precedes the probe that notices the failure.
+      Files.move(files, detached);
+      assertThat(faults.queryUncached(stateSql)).isEqualTo("unreachable");
+      waitUntil("the drive has failed", () -> faults.readLog(node).contains("is out of service"));
+      assertThat(faults.queryUncached(stateSql)).isEqualTo("unreachable");
+      assertThatThrownBy(() -> cluster.executeSql("ALTER TABLE t DISCARD LOST FILES"))
+          .hasFieldOrPropertyWithValue("SQLState", "58000");
+
+      Files.move(detached, files);
+      cluster.waitUntilResult("SELECT count(*) FROM system.missing_files", "0");
+      Files.move(files, detached);
+      faults.runAdmin("drain", nodeId);
+      cluster.waitUntilResult(stateSql, "lost");
     }
   }
 

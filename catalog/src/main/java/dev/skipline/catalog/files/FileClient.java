@@ -133,21 +133,35 @@ public final class FileClient {
   public Map<Integer, Map<FileId, LocalFile>> checkFiles(
       Multimap<StorageNodeInfo, StoredFile> filesByNode,
       BiPredicate<Integer, StoredFile> isVerified) {
+    return indexCopies(fetchCheckResults(filesByNode, isVerified));
+  }
+
+  static Map<Integer, Map<FileId, LocalFile>> indexCopies(
+      Map<Integer, FileProtocol.CheckResult> resultsByNode) {
+    return new HashMap<>(
+        Maps.transformValues(
+            resultsByNode, result -> Maps.uniqueIndex(result.files(), LocalFile::id)));
+  }
+
+  /** Like {@link #checkFiles}, but returns each node's whole answer. */
+  Map<Integer, FileProtocol.CheckResult> fetchCheckResults(
+      Multimap<StorageNodeInfo, StoredFile> filesByNode,
+      BiPredicate<Integer, StoredFile> isVerified) {
     Map<Integer, CompletableFuture<FileProtocol.CheckResult>> calls = new HashMap<>();
     filesByNode
         .asMap()
         .forEach((node, files) ->
             calls.put(
                 node.id(), startCheck(node, files, file -> isVerified.test(node.id(), file))));
-    Map<Integer, Map<FileId, LocalFile>> copiesByNode = new HashMap<>();
+    Map<Integer, FileProtocol.CheckResult> resultsByNode = new HashMap<>();
     calls.forEach((nodeId, call) -> {
       try {
-        copiesByNode.put(nodeId, Maps.uniqueIndex(call.join().files(), LocalFile::id));
+        resultsByNode.put(nodeId, call.join());
       } catch (CompletionException failure) {
         LOGGER.debug("Cannot check the files of storage node {}", nodeId, failure);
       }
     });
-    return copiesByNode;
+    return resultsByNode;
   }
 
   /** Fails unless {@code node} reads an intact copy of {@code file} from its disk. */

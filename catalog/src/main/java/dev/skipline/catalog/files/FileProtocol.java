@@ -1,6 +1,7 @@
 package dev.skipline.catalog.files;
 
 import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.storage.part.FileId;
@@ -26,8 +27,16 @@ public final class FileProtocol {
   /** Asks which of {@code files} the node has. It reads those in {@code verifiedFiles} whole. */
   public record CheckRequest(int nodeId, List<FileId> files, Set<FileId> verifiedFiles) {}
 
-  /** The requested files that the node has and that are not known to be damaged. */
-  public record CheckResult(List<LocalFile> files) {}
+  /**
+   * The requested files that the node has and that are not known to be damaged.
+   *
+   * @param hasDriveFailed whether the other requested files may return with the node's drive
+   */
+  public record CheckResult(List<LocalFile> files, @Tag(Tag.FIRST_HINT) boolean hasDriveFailed) {
+    public CheckResult(List<LocalFile> files) {
+      this(files, false);
+    }
+  }
 
   public static final RpcMethod<WriteRequest, Empty> WRITE =
       new RpcMethod<>("file.write", WriteRequest.class, Empty.class).asTransfer();

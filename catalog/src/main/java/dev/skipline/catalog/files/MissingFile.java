@@ -2,6 +2,7 @@ package dev.skipline.catalog.files;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
@@ -18,8 +19,8 @@ import java.util.Set;
 /**
  * A file of which no replica has confirmed an undamaged copy.
  *
- * @param isLost whether no copy can return: each replica either lacks the file on an accepted disk,
- *     or is down and draining. Otherwise the file is only unreachable.
+ * @param isLost whether no copy can return: each replica either lacks the file on an accepted disk
+ *     that is in service, or is draining while it is down or its drive has failed. Otherwise the file is only unreachable.
  */
 public record MissingFile(Part part, StoredFile file, boolean isLost) {
   private static final int PARTS_PER_BATCH = 4096;
@@ -39,6 +40,7 @@ public record MissingFile(Part part, StoredFile file, boolean isLost) {
       FileClient client, CatalogState state, Iterable<Part> parts) {
     List<MissingFile> missingFiles = new ArrayList<>();
     Set<Integer> silentNodeIds = new HashSet<>();
+    Set<Integer> failedDriveNodeIds = new HashSet<>();
     for (List<Part> batch : Iterables.partition(parts, PARTS_PER_BATCH)) {
       List<StoredFile> files = new ArrayList<>();
       batch.forEach(part -> files.addAll(CatalogState.listFiles(part)));
@@ -58,8 +60,11 @@ public record MissingFile(Part part, StoredFile file, boolean isLost) {
         if (!hasReplicas) {
           break;
         }
-        Map<Integer, Map<FileId, LocalFile>> copiesByNode =
-            client.checkFiles(filesByNode, (_, _) -> false);
+        Map<Integer, FileProtocol.CheckResult> results =
+            client.fetchCheckResults(filesByNode, (_, _) -> false);
+        failedDriveNodeIds.addAll(
+            Maps.filterValues(results, FileProtocol.CheckResult::hasDriveFailed).keySet());
+        Map<Integer, Map<FileId, LocalFile>> copiesByNode = FileClient.indexCopies(results);
         filesByNode.keySet().stream()
             .map(StorageNodeInfo::id)
             .filter(nodeId -> !copiesByNode.containsKey(nodeId))
@@ -73,7 +78,7 @@ public record MissingFile(Part part, StoredFile file, boolean isLost) {
             boolean isLost =
                 file.replicas().stream()
                     .map(state::getNode)
-                    .allMatch(node -> isConclusive(node, silentNodeIds));
+                    .allMatch(node -> isConclusive(node, silentNodeIds, failedDriveNodeIds));
             missingFiles.add(new MissingFile(part, file, isLost));
           }
         }
@@ -82,8 +87,8 @@ public record MissingFile(Part part, StoredFile file, boolean isLost) {
     return missingFiles;
   }
 
-  private static boolean isConclusive(StorageNodeInfo node, Set<Integer> silentNodeIds) {
-    return node.isLive()
+  private static boolean isConclusive(StorageNodeInfo node, Set<Integer> silentNodeIds, Set<Integer> failedDriveNodeIds) {
+    return node.isLive() && !failedDriveNodeIds.contains(node.id())
         ? !node.hasNewDisk() && !silentNodeIds.contains(node.id())
         : node.draining();
   }

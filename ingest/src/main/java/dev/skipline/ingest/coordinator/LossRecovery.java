@@ -159,7 +159,7 @@ record LossRecovery(Catalog catalog, RpcClient client, long tableId) {
       if (!missing.isLost()) {
         throw SqlException.of(
             SqlState.CLUSTER_UNAVAILABLE,
-            "file %s has no reachable copy on storage nodes %s; start them with their volumes, or give the file up with `skipline admin drain` for a dead node and `skipline admin accept-disks` for a new disk",
+            "file %s has no reachable copy on storage nodes %s; start them with their volumes, or give the file up with `skipline admin drain` for a dead node or a failed drive, and `skipline admin accept-disks` for a new disk",
             missing.file().id(),
             missing.file().replicas());
       }

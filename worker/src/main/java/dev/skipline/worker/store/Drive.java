@@ -63,7 +63,7 @@ public final class Drive implements AutoCloseable {
     ONLINE,
     /** Its files are served until they have been copied elsewhere. */
     READ_ONLY,
-    /** Its files count as lost. */
+    /** Its files are copied from other replicas, but may return with it. */
     FAILED
   }
 
@@ -92,7 +92,7 @@ public final class Drive implements AutoCloseable {
   private volatile @Nullable Long probeStartNanos;
 
   /** The device and inode of {@link #fileDirectory} when its files were listed. */
-  private @Nullable Object fileKey;
+  private volatile @Nullable Object fileKey;
 
   private int probeCount;
   private int writeFailureCount;
@@ -156,6 +156,20 @@ public final class Drive implements AutoCloseable {
   /** Returns a number that grows whenever the state changes. */
   public int getChangeCount() {
     return changeCount.get();
+  }
+
+  /**
+   * Returns whether the drive has been online since {@link #getChangeCount} was {@code
+   * earlierChangeCount}, and has no failure that the next probe would notice.
+   */
+  boolean isInServiceSince(int earlierChangeCount) {
+    try {
+      return Objects.equals(fileKey, readFileKey())
+          && acceptsWrites()
+          && getChangeCount() == earlierChangeCount;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   long getUsableBytes() {

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -122,14 +123,19 @@ public final class FileService {
 
   private CheckResult checkFiles(CheckRequest request) {
     store.checkNodeId(request.nodeId());
-    return new CheckResult(
+    int driveChangeCount = store.getDrive().getChangeCount();
+    List<LocalFile> copies =
         request.files().stream()
             .filter(id ->
                 !request.verifiedFiles().contains(id)
                     || store.verifyFile(id, _ -> {}, DiskScheduler.SHARED.getMaintenanceAccount()))
             .map(store::findUndamagedFile)
             .filter(Objects::nonNull)
-            .toList());
+            .toList();
+    return new CheckResult(
+        copies,
+        copies.size() < request.files().size()
+            && !store.getDrive().isInServiceSince(driveChangeCount));
   }
 
   private Empty copyFile(CopyRequest request, FileClient client) {
