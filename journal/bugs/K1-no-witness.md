@@ -1,5 +1,7 @@
 # K1: the rollbacks that no running node can detect
 
+[A later fix](K1-member-list.md) closes these for more than three storage nodes.
+
 Two losses remain after [the last fix](K1-growth-from-one-member.md). In both, the members changed, a later commit was acknowledged, two storage nodes return with
 disks from before the change, and its third holder and the added members are down. No running node's `--catalog` lists an added member.
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -103,7 +106,7 @@ class RemovedMemberTest {
         .hasMessageContaining("--catalog lists only this member");
   }
 
-  /** An expected failure: see journal/bugs/K1-no-witness.md. */
+  /** An expected failure: see journal/bugs/K1-member-list.md. */
   @Test
   void singleMemberWhoseOptionIsRolledBackTooServesItsOldState() throws Exception {
     cluster = new InProcessCluster(directory, 1, 3);
@@ -114,7 +117,7 @@ class RemovedMemberTest {
     assertKnownLoss();
   }
 
-  /** An expected failure: see journal/bugs/K1-no-witness.md. */
+  /** An expected failure: see journal/bugs/K1-member-list.md. */
   @Test
   void oldDisksOfAllFormerMembersServeTheirOldState() throws Exception {
     cluster = new InProcessCluster(directory, 3);
@@ -197,6 +200,8 @@ class RemovedMemberTest {
     cluster.startNodes(REPLACEMENT);
     setMembers(KEPT, EMPTIED, REPLACEMENT);
     cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
+    long position = readState(TIMEOUT).position();
+    waitUntil("storage-5 has the table", () -> hasMarker("storage-5", position));
     cluster.stopNodes(KEPT, EMPTIED, REPLACEMENT, "storage-1", "storage-2", "storage-4", "storage-5");
     for (String name : rolledBack) {
       cluster.copyDisk(name + "-copy", name);
@@ -213,6 +218,16 @@ class RemovedMemberTest {
     var _ = cluster.launchNodes("storage-3", "storage-5");
     waitUntil("the catalog serves", () -> catchThrowable(() -> readState(REFUSAL_TIMEOUT)) == null);
     assertThat(readTableNames(TIMEOUT)).containsExactly("acknowledged");
+  }
+
+  /** Returns whether a marker of the node leads to {@code position} or beyond. */
+  private boolean hasMarker(String node, long position) throws IOException {
+    return MoreFiles.listFiles(directory.resolve(node).resolve("markers")).stream()
+        .map(path -> Splitter.on('_').splitToList(path.getFileName().toString()))
+        .anyMatch(fields ->
+            fields.size() == 5
+                && !fields.getLast().endsWith(".tmp")
+                && Long.parseLong(fields.get(2)) >= position);
   }
 
   /** Leaves all nodes stopped. Only the replacement and storage-3 then have the table. */

@@ -335,13 +335,13 @@ public final class CatalogLeader implements AutoCloseable {
     }
   }
 
-  /** Marks the new members first, so that old disks of the old ones cannot serve beside them. */
+  /** Publishes the new members first, so that old disks of the old ones cannot serve beside them. */
   private void changeMembers(List<NodeAddress> members) throws InterruptedException {
     try {
-      markerWriter.awaitMarked(markerWriter.announceMembers(members));
+      markerWriter.publishMembers(members);
       term.setMembers(members);
       // While the markers still name the old members, a restart needs half of those.
-      markerWriter.awaitMarked(markerWriter.announceMembers(members));
+      markerWriter.publishMembers(members);
     } finally {
       markerWriter.endMemberChange();
     }

@@ -178,7 +178,7 @@ public final class MarkerWriter {
   }
 
   /** Records {@code members} beside the current ones, until {@link #endMemberChange}. */
-  public CommandResult announceMembers(List<NodeAddress> members) {
+  CommandResult announceMembers(List<NodeAddress> members) {
     synchronized (changeLock) {
       intendedMembers = members;
       return recordMembers();
