@@ -45,4 +45,4 @@ The definition of a learned rollup is a catalog entry, so its literals are in th
 markers. Templates never keep a constant that a query compares for equality, which leaves patterns, bounds and
 function arguments. Members and current holders compact their history after some thousand entries, and padding
 could force that. Former holders keep their markers, though, and recovery counts on them, so the erasure
-does not delete them. `ErasureTest` has the expected failure.
+does not delete them. Such constants [no longer enter a definition](bugs/E1-learned-literals.md).

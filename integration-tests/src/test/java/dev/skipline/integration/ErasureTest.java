@@ -158,19 +158,18 @@ class ErasureTest {
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1ms'");
     String learned =
         "SELECT count(*) FROM (SELECT definition FROM system.%s) d WHERE strpos(definition, '%s') > 0";
-    String rollups = learned.formatted("learned_projections", RULE_LITERAL);
+    String templates = learned.formatted("query_templates", RULE_LITERAL);
+    String query =
+        "SELECT sum(length(md5(number || '%1$s'))) FROM restored WHERE number NOT LIKE '%1$s%%'"
+            .formatted(RULE_LITERAL);
     try (Connection connection = cluster.connect()) {
       executeSql(connection, "SET skipline.cache = off");
       StorageFaults.waitUntil(
-          "a rollup with the literal is learned",
-          () -> {
-            queryRows(
-                connection,
-                "SELECT sum(length(md5(tower || number || '%s'))) FROM calls"
-                    .formatted(RULE_LITERAL));
-            return !queryRows(connection, rollups).equals(List.of("0"));
-          });
+          "a learned rollup serves the query with the literal",
+          () -> queryRows(connection, "EXPLAIN ANALYZE " + query).toString().contains("learned_"));
+      assertThat(queryRows(connection, query)).containsExactly(Integer.toString(32 * 14_000));
     }
+    assertThat(cluster.queryRows(templates)).doesNotContain("0");
     cluster.killNodes("broker-2");
     cluster.executeSql("DELETE FROM dropped WHERE tower = 5 WITH PURGE; DROP TABLE dropped");
     cluster.waitUntilResult(
@@ -188,19 +187,15 @@ class ErasureTest {
         "remove-broker",
         cluster.queryRows("SELECT pending_brokers[1]" + LAST_ERASURE).getFirst());
     cluster.waitUntilResult("SELECT state" + LAST_ERASURE, "complete");
-    assertThat(findTraces(RULE_LITERAL))
-        .allMatch(file -> file.contains("/raft/") || file.contains("/markers/"));
-    assertThat(cluster.queryRows(rollups)).containsExactly("0");
-    assertThat(cluster.queryRows(learned.formatted("query_templates", RULE_LITERAL)))
+    assertThat(cluster.queryRows(learned.formatted("learned_projections", RULE_LITERAL)))
         .containsExactly("0");
+    assertThat(cluster.queryRows(templates)).containsExactly("0");
   }
 
   @Test
   @Order(5)
-  @ExpectedFailure("E1")
-  void removesTheLiteralOfALearnedRollupFromTheCatalogHistory() throws Exception {
-    assertThat(findTraces(RULE_LITERAL))
-        .noneMatch(file -> file.contains("/raft/") || file.contains("/markers/"));
+  void leavesNoLiteralOfALearnedQueryInTheCatalogHistory() throws Exception {
+    assertThat(findTraces(RULE_LITERAL)).isEmpty();
   }
 
   private static void createCalls(String table) throws Exception {

@@ -574,14 +574,14 @@ class LearningTest {
   @Test
   void onlyAdministratorsSeeLiteralsOfOtherQueries() throws Exception {
     String template =
-        "SELECT CASE WHEN device > 'secret' THEN 1 END, count(*) FROM events WHERE site = %d GROUP BY 1";
+        "SELECT CASE WHEN device > 'qz' THEN 1 END, count(*) FROM events WHERE site = %d GROUP BY 1";
     waitUntilLearned(List.of(template));
     cluster.executeSql("CREATE USER analyst PASSWORD 'analyst password'; GRANT READ TO analyst");
     try (Connection analyst =
         cluster.connect("broker-1", Map.of("user", "analyst", "password", "analyst password"))) {
       for (String table : List.of("query_templates", "learned_projections")) {
         String sql = "SELECT definition FROM system." + table;
-        assertThat(cluster.queryRows(sql)).anyMatch(definition -> definition.contains("secret"));
+        assertThat(cluster.queryRows(sql)).anyMatch(definition -> definition.contains("'qz'"));
         assertThatThrownBy(() -> queryRows(analyst, sql)).hasMessageContaining("ADMIN");
       }
       for (String sql :
@@ -590,7 +590,7 @@ class LearningTest {
               "EXPLAIN SELECT device, count(*) FROM events GROUP BY 1",
               "SELECT * FROM system.parts",
               "SELECT * FROM pg_matviews")) {
-        assertThat(queryRows(analyst, sql)).as(sql).noneMatch(row -> row.contains("secret"));
+        assertThat(queryRows(analyst, sql)).as(sql).noneMatch(row -> row.contains("qz"));
       }
     }
   }

@@ -131,7 +131,7 @@ public final class RollupSemantics {
   }
 
   /** Returns the index of the argument that names a time zone, or -1. */
-  private static int findZoneIndex(Call call) {
+  static int findZoneIndex(Call call) {
     int lastIndex = call.arguments().size() - 1;
     return switch (call.function()) {
       case "timezone" -> 0;

@@ -7,6 +7,7 @@ import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.IdentifyingConstants;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearnedProjection.Mode;
 import dev.skipline.core.schema.LearningSettings;
@@ -189,6 +190,12 @@ final class Advisor {
                     .toList()));
     for (Footprint footprint : rankByDensity(footprints, budgetBytes)) {
       LearnedProjection learned = footprint.learned();
+      if (learned.mode() == Mode.AUTOMATIC
+          && hasIdentifyingConstant(Template.of(table.schema(), learned.projection()))) {
+        // Each new snapshot of the catalog would repeat the constant.
+        applyDrop(table, learned, "defined with an identifying constant");
+        return true;
+      }
       if (!learned.isBanned()
           && learned.projection() instanceof Projection.Rollup rollup
           && rollup.isOutdated()) {
@@ -290,7 +297,7 @@ final class Advisor {
               RowCounts.of(table),
               state.learning().getThresholdNanos(),
               budgetBytes / 2,
-              template -> isRejected(template, budgetBytes));
+              template -> hasIdentifyingConstant(template) || isRejected(template, budgetBytes));
       Function<Collection<Expression>, RowSample> sampleExpressions =
           expressions -> sampler.sampleExpressions(state, table, expressions);
       List<WorkloadLog.TemplateUsage> usages = log.createReport().listUsages(table.schema());
@@ -336,6 +343,12 @@ final class Advisor {
             budgetBytes - active.stream().mapToDouble(benefits::predictBytes).sum()),
         Math.max(
             (int) (MIN_FREE_SHARE * MAX_PROJECTION_COUNT), MAX_PROJECTION_COUNT - active.size()));
+  }
+
+  /** A broker or a rollup of an earlier release can supply such a template. */
+  private static boolean hasIdentifyingConstant(Template template) {
+    return template instanceof GroupTemplate rollup
+        && IdentifyingConstants.occurIn(rollup.keys(), rollup.aggregates());
   }
 
   /** A budget that has doubled ends a rejection. */

@@ -3,6 +3,7 @@ package dev.skipline.ingest.learning;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.core.schema.IdentifyingConstants;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.planner.access.Coarsening;
@@ -19,7 +20,8 @@ import java.util.Set;
 
 /**
  * Replaces each derived key by the most general one that has few values, so that a rollup also
- * serves other constants: its columns, else a prefix of a text, else itself if it recurs.
+ * serves other constants: its columns, else a prefix of a text, else itself if it recurs and
+ * has no {@linkplain IdentifyingConstants identifying constant}.
  */
 final class KeyGeneralizer {
   /** A key with at most this many values is stored, even if a derived one has fewer. */
@@ -63,7 +65,7 @@ final class KeyGeneralizer {
     if (prefix != null) {
       keys.add(prefix);
     }
-    if (queryCount
+    if (!IdentifyingConstants.occurIn(key) && queryCount
         > (key.type().equals(DataType.BOOLEAN) ? LearningCosts.MAX_SESSION_QUERY_COUNT : 1)) {
       keys.add(key);
     }

@@ -259,6 +259,21 @@ class SelectorTest {
   }
 
   @Test
+  void frequentPredicateWithAnIdentifyingConstantIsNoKey() {
+    addQueries(
+        100,
+        AgeClasses.COUNT,
+        FACTORY.createCall(">", PHONE, new Expression.Constant("+35799123", DataType.TEXT)));
+    assertThat(selectKeys()).isEmpty();
+    addQueries(
+        100,
+        AgeClasses.COUNT,
+        FACTORY.createCall("like", PHONE, new Expression.Constant("+357%", DataType.TEXT)));
+    assertThat(selectKeys())
+        .containsExactly(Set.of(requireNonNull(new Coarsening(PHONE, 4).toExpression())));
+  }
+
+  @Test
   void predicateBecomesAKeyOnlyOnceItOutlivesASession() {
     Expression predicate =
         FACTORY.createCall(">", PHONE, new Expression.Constant("5", DataType.TEXT));

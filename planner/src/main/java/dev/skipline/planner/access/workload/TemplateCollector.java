@@ -7,11 +7,13 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.core.schema.IdentifyingConstants;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.planner.access.Coarsening;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -51,6 +53,7 @@ final class TemplateCollector {
     if (expression instanceof Call call
         && (!isStorable(call)
             || requiresColumns(call)
+            || (IdentifyingConstants.occurIn(call) && !readsOnlyPrefix(call, columns))
             || CONNECTIVES.contains(call.function())
             || isClusterPredicate(call, columns))) {
       call.arguments().forEach(this::addKeys);
@@ -61,6 +64,17 @@ final class TemplateCollector {
 
   private static boolean isStorable(Expression key) {
     return key.type().getRepresentation() != Representation.OBJECT;
+  }
+
+  /** Such a key is replaced by the prefix before it is stored, so its constants do not matter. */
+  private static boolean readsOnlyPrefix(Call call, Set<ColumnReference> columns) {
+    Coarsening coarsening = columns.size() == 1 ? Coarsening.findCoarsest(call) : null;
+    return coarsening != null && coarsening.isPrefix();
+  }
+
+  /** Whether the condition of an aggregate must be evaluated on keys. */
+  private boolean requiresKeys(Expression condition) {
+    return requiresColumns(condition) || IdentifyingConstants.occurIn(condition);
   }
 
   /** The column lets a scan of the rollup prune as one of the base layout does. */
@@ -118,21 +132,29 @@ final class TemplateCollector {
   void addAggregate(AggregateCall original) {
     AggregateInput input = AggregateInput.of(original);
     AggregateCall call = original;
-    if (requiresColumns(input.filter())) {
+    if (requiresKeys(input.filter())) {
       addKeys(input.filter());
       call = replaceInput(original, input.values());
     }
     if (!AggregateStates.isStorable(call)
         || call.arguments().stream().anyMatch(TemplateCollector::isLarge)) {
-      call.arguments().forEach(this::addKeys);
-      addKeys(call.filter());
+      addInputKeys(call);
     } else if (!addBranches(call)) {
-      addMissingState(call, aggregates);
+      if (IdentifyingConstants.occurIn(call)) {
+        addInputKeys(call);
+      } else {
+        addMissingState(call, aggregates);
+      }
     }
   }
 
+  private void addInputKeys(AggregateCall call) {
+    call.arguments().forEach(this::addKeys);
+    addKeys(call.filter());
+  }
+
   /**
-   * Divides an aggregate of a CASE whose conditions require columns, and returns whether it did.
+   * Divides an aggregate of a CASE whose conditions require keys, and returns whether it did.
    */
   private boolean addBranches(AggregateCall call) {
     if (call.arguments().size() != 1
@@ -149,7 +171,7 @@ final class TemplateCollector {
       (index % 2 == 0 && index + 1 < arguments.size() ? conditions : values)
           .add(arguments.get(index));
     }
-    if (conditions.stream().noneMatch(this::requiresColumns)) {
+    if (conditions.stream().noneMatch(this::requiresKeys)) {
       return false;
     }
     conditions.forEach(this::addKeys);
