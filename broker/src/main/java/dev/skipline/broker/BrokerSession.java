@@ -1,6 +1,7 @@
 package dev.skipline.broker;
 
 import dev.skipline.catalog.SessionCatalog;
+import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
@@ -88,15 +89,31 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   }
 
   @Override
+  public Map<Long, User> getTemporaryOwners() {
+    return catalog.getTemporaryOwners();
+  }
+
+  @Override
   public void dropTemporaryTables() {
     catalog.dropTemporaryTables();
   }
 
   @Override
   public void changeSchema(SchemaChange change, QueryContext context) {
+    changeSchema(new CatalogCommand.ChangeSchema(change), context);
+  }
+
+  @Override
+  public Consumer<QueryContext> prepareChange(SchemaChange change, Snapshot snapshot) {
+    CatalogCommand.ChangeSchema command =
+        SessionCatalog.bindChange(change, ((BrokerSnapshot) snapshot).lease().getState());
+    return context -> changeSchema(command, context);
+  }
+
+  private void changeSchema(CatalogCommand.ChangeSchema command, QueryContext context) {
     context.checkCancellation();
-    catalog.changeSchema(change, context.listAuthorizations());
-    if (change instanceof SchemaChange.CreateProjection creation) {
+    catalog.changeSchema(command, context.listAuthorizations());
+    if (command.change() instanceof SchemaChange.CreateProjection creation) {
       loads.awaitProjection(creation.tableId(), creation.projection().name(), context);
     }
   }

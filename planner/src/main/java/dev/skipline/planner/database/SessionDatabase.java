@@ -1,8 +1,11 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
 import dev.skipline.storage.part.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,11 @@ public interface SessionDatabase extends Database {
 
   void dropTemporaryTables();
 
+  /** Returns the roles that created the temporary tables, by table ID. */
+  default Map<Long, User> getTemporaryOwners() {
+    return Map.of();
+  }
+
   /**
    * Begins an atomic load.
    *
@@ -55,6 +63,14 @@ public interface SessionDatabase extends Database {
    * @param replacedLoadIds committed loads whose rows the same commit removes
    */
   TableLoad beginLoad(TableSchema table, @Nullable String loadId, List<String> replacedLoadIds);
+
+  /**
+   * Returns the action that calls {@link #changeSchema}. It fails with 40001 if the change would
+   * then affect other objects than in {@code snapshot}.
+   */
+  default Consumer<QueryContext> prepareChange(SchemaChange change, Snapshot snapshot) {
+    return context -> changeSchema(change, context);
+  }
 
   /** Removes rows as one change, and returns their number. */
   long deleteRows(TableSchema table, RowDeletion deletion, QueryContext context);
