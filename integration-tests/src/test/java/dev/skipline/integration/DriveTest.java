@@ -61,7 +61,8 @@ class DriveTest {
       faults.runAdmin("set-replicas", "1");
       cluster.executeSql("CREATE TABLE t AS SELECT 1 AS v");
       String nodeId = faults.queryUncached("SELECT replicas[1] FROM system.segments");
-      String node = faults.readStorageNodeId("storage-1").equals(nodeId) ? "storage-1" : "storage-2";
+      String node =
+          faults.readStorageNodeId("storage-1").equals(nodeId) ? "storage-1" : "storage-2";
       Path files = cluster.getDataDirectory(node).resolve("files");
       Path detached = files.resolveSibling("detached");
       String stateSql = "SELECT state FROM system.missing_files WHERE holds_rows";

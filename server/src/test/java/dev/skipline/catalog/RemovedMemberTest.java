@@ -202,7 +202,8 @@ class RemovedMemberTest {
     cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
     long position = readState(TIMEOUT).position();
     waitUntil("storage-5 has the table", () -> hasMarker("storage-5", position));
-    cluster.stopNodes(KEPT, EMPTIED, REPLACEMENT, "storage-1", "storage-2", "storage-4", "storage-5");
+    cluster.stopNodes(
+        KEPT, EMPTIED, REPLACEMENT, "storage-1", "storage-2", "storage-4", "storage-5");
     for (String name : rolledBack) {
       cluster.copyDisk(name + "-copy", name);
     }

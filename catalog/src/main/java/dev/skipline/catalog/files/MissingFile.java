@@ -20,7 +20,8 @@ import java.util.Set;
  * A file of which no replica has confirmed an undamaged copy.
  *
  * @param isLost whether no copy can return: each replica either lacks the file on an accepted disk
- *     that is in service, or is draining while it is down or its drive has failed. Otherwise the file is only unreachable.
+ *     that is in service, or is draining while it is down or its drive has failed. Otherwise the
+ *     file is only unreachable.
  */
 public record MissingFile(Part part, StoredFile file, boolean isLost) {
   private static final int PARTS_PER_BATCH = 4096;
@@ -87,7 +88,8 @@ public record MissingFile(Part part, StoredFile file, boolean isLost) {
     return missingFiles;
   }
 
-  private static boolean isConclusive(StorageNodeInfo node, Set<Integer> silentNodeIds, Set<Integer> failedDriveNodeIds) {
+  private static boolean isConclusive(
+      StorageNodeInfo node, Set<Integer> silentNodeIds, Set<Integer> failedDriveNodeIds) {
     return node.isLive() && !failedDriveNodeIds.contains(node.id())
         ? !node.hasNewDisk() && !silentNodeIds.contains(node.id())
         : node.draining();

@@ -335,7 +335,9 @@ public final class CatalogLeader implements AutoCloseable {
     }
   }
 
-  /** Publishes the new members first, so that old disks of the old ones cannot serve beside them. */
+  /**
+   * Publishes the new members first, so that old disks of the old ones cannot serve beside them.
+   */
   private void changeMembers(List<NodeAddress> members) throws InterruptedException {
     try {
       markerWriter.publishMembers(members);

@@ -17,8 +17,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps markers or the member list in a subdirectory. The file {@code markers.reserve} holds space for them, so that
- * a cluster whose disks are full can still mark the commits that free space.
+ * Keeps markers or the member list in a subdirectory. The file {@code markers.reserve} holds space
+ * for them, so that a cluster whose disks are full can still mark the commits that free space.
  */
 final class DiskMarkerDirectory implements MarkerDirectory, AutoCloseable {
   private static final int RESERVE_BYTES = 2 << 20;

@@ -58,12 +58,19 @@ public final class MarkerProtocol {
     }
 
     Coverage withCatalogMembers(List<NodeAddress> members) {
-      return new Coverage(promisedEpoch, snapshotPosition, head, isDamaged, members, memberList, isEmpty);
+      return new Coverage(
+          promisedEpoch, snapshotPosition, head, isDamaged, members, memberList, isEmpty);
     }
 
     Coverage withDiskState(@Nullable MemberList list, boolean hasIdentity) {
       return new Coverage(
-          promisedEpoch, snapshotPosition, head, isDamaged, catalogMembers, list, !hasIdentity && !hasMarkers());
+          promisedEpoch,
+          snapshotPosition,
+          head,
+          isDamaged,
+          catalogMembers,
+          list,
+          !hasIdentity && !hasMarkers());
     }
 
     public boolean hasMarkers() {

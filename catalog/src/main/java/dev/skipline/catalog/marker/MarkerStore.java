@@ -77,7 +77,11 @@ final class MarkerStore {
   private @Nullable Integer assumedNodeId;
 
   /** {@code clusterId} and {@code nodeId} are null if the node's disk has no identity. */
-  MarkerStore(MarkerDirectory directory, MemberListStore memberLists, @Nullable String clusterId, @Nullable Integer nodeId)
+  MarkerStore(
+      MarkerDirectory directory,
+      MemberListStore memberLists,
+      @Nullable String clusterId,
+      @Nullable Integer nodeId)
       throws IOException {
     this.directory = directory;
     this.memberLists = memberLists;

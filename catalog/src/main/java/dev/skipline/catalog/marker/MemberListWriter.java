@@ -71,7 +71,8 @@ final class MemberListWriter {
     CatalogState state = log.getState();
     RecoveryInfo recovery = state.recovery();
     if (log.getMarkedPosition() < recovery.position()
-        || !MarkerHolders.selectHolders(state).equals(Iterables.getLast(recovery.holderSets(), null))) {
+        || !MarkerHolders.selectHolders(state)
+            .equals(Iterables.getLast(recovery.holderSets(), null))) {
       return;
     }
     recipients.keySet().retainAll(state.nodes().keySet());

@@ -20,8 +20,16 @@ class MarkerHoldersTest {
 
   @ParameterizedTest(name = "{0} nodes in {1} zones")
   @CsvSource({
-    "3, 3, 0", "4, 3, 3", "8, 3, 3", "9, 3, 6", "10, 3, 3", "11, 3, 7", "300, 3, 103", "6, 1, 3",
-    "7, 1, 5", "20, 2, 3"
+    "3, 3, 0",
+    "4, 3, 3",
+    "8, 3, 3",
+    "9, 3, 6",
+    "10, 3, 3",
+    "11, 3, 7",
+    "300, 3, 103",
+    "6, 1, 3",
+    "7, 1, 5",
+    "20, 2, 3"
   })
   void memberListQuorumAllowsForAnOutageIfEnoughNodesRemain(
       int nodeCount, int zoneCount, int expectedQuorum) {

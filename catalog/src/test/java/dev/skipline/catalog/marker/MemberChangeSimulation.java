@@ -218,7 +218,8 @@ final class MemberChangeSimulation {
             : shuffle(simulation.nodes).stream().limit(2);
     List<SimulatedStorageNode> absentNodes =
         nodes.limit(simulation.nodes.size() - simulation.getReplicaCount()).toList();
-    simulation.trace.add("outage of " + absentNodes.stream().map(node -> node.disk.nodeId).toList());
+    simulation.trace.add(
+        "outage of " + absentNodes.stream().map(node -> node.disk.nodeId).toList());
     return absentNodes;
   }
 

@@ -65,7 +65,8 @@ class MemberChangeSimulationTest {
     List<Throwable> violations =
         LongStream.range(0, 10)
             .mapToObj(seed -> new MemberChangeSimulation(seed, false))
-            .map(run -> catchThrowable(() -> run.runRollbackOfAllFormerMembers(nodeCount, hasOutage)))
+            .map(run ->
+                catchThrowable(() -> run.runRollbackOfAllFormerMembers(nodeCount, hasOutage)))
             .filter(Objects::nonNull)
             .toList();
     assertThat(violations)

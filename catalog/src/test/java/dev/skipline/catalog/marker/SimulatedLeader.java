@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One term of a member, with the real {@link MarkerWriter} and {@link HistoryVerifier}. */
 final class SimulatedLeader implements LeaderLog {
-  private record Waiter(CommandResult result, boolean isMemberChange, LongConsumer onAcknowledgement) {}
+  private record Waiter(
+      CommandResult result, boolean isMemberChange, LongConsumer onAcknowledgement) {}
 
   final MarkerWriter writer;
   final HistoryVerifier history;
@@ -47,7 +48,9 @@ final class SimulatedLeader implements LeaderLog {
             writer,
             member.announcements,
             new CatalogCommand.Initialize(
-                "cluster-" + simulation.createId(), TestCatalog.ADMINISTRATOR, simulation.getReplicaCount()),
+                "cluster-" + simulation.createId(),
+                TestCatalog.ADMINISTRATOR,
+                simulation.getReplicaCount()),
             // The operator may change an option without a restart.
             new ForwardingList<>() {
               @Override
@@ -71,7 +74,7 @@ final class SimulatedLeader implements LeaderLog {
   void acknowledgeRequests() {
     for (Waiter waiter : List.copyOf(waiters)) {
       if (writer.isMarked(waiter.result())
- && (!waiter.isMemberChange() || writer.isMemberListStored(waiter.result().position()))) {
+          && (!waiter.isMemberChange() || writer.isMemberListStored(waiter.result().position()))) {
         waiters.remove(waiter);
         waiter.onAcknowledgement().accept(waiter.result().value());
       }

@@ -132,7 +132,8 @@ final class SimulatedStorageNode {
     return switch (request) {
       case PromiseRequest(Target target, long epoch, var memberList) ->
           running
-              .promiseEpoch(new PromiseRequest(getTarget(target, ignoresIncarnation), epoch, memberList))
+              .promiseEpoch(
+                  new PromiseRequest(getTarget(target, ignoresIncarnation), epoch, memberList))
               .withCatalogMembers(catalogMembers);
       case WriteRequest(Target target, var base, var marker) ->
           running.writeMarker(

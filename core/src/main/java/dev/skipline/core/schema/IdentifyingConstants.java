@@ -39,7 +39,8 @@ public final class IdentifyingConstants {
       case Constant constant -> isIdentifying(constant);
       case Call call ->
           IntStream.range(0, call.arguments().size())
-              .anyMatch(index -> !isUnitOrZone(call, index) && occurIn(call.arguments().get(index)));
+              .anyMatch(
+                  index -> !isUnitOrZone(call, index) && occurIn(call.arguments().get(index)));
       case Expression.ColumnReference _, Expression.Parameter _ -> false;
     };
   }

@@ -61,9 +61,14 @@ class IdentifyingConstantsTest {
     Expression predicate = FACTORY.createCall("like", PHONE, createText("%99123%"));
     assertThat(
             List.of(
-                new AggregateCall(AggregateFunction.COUNT, List.of(), false, predicate, DataType.BIGINT),
                 new AggregateCall(
-                    AggregateFunction.COUNT, List.of(predicate), false, Expression.TRUE, DataType.BIGINT)))
+                    AggregateFunction.COUNT, List.of(), false, predicate, DataType.BIGINT),
+                new AggregateCall(
+                    AggregateFunction.COUNT,
+                    List.of(predicate),
+                    false,
+                    Expression.TRUE,
+                    DataType.BIGINT)))
         .allMatch(call -> IdentifyingConstants.occurIn(List.of(PHONE), List.of(call)));
   }
 

@@ -20,8 +20,8 @@ import java.util.Set;
 
 /**
  * Replaces each derived key by the most general one that has few values, so that a rollup also
- * serves other constants: its columns, else a prefix of a text, else itself if it recurs and
- * has no {@linkplain IdentifyingConstants identifying constant}.
+ * serves other constants: its columns, else a prefix of a text, else itself if it recurs and has no
+ * {@linkplain IdentifyingConstants identifying constant}.
  */
 final class KeyGeneralizer {
   /** A key with at most this many values is stored, even if a derived one has fewer. */
@@ -65,8 +65,9 @@ final class KeyGeneralizer {
     if (prefix != null) {
       keys.add(prefix);
     }
-    if (!IdentifyingConstants.occurIn(key) && queryCount
-        > (key.type().equals(DataType.BOOLEAN) ? LearningCosts.MAX_SESSION_QUERY_COUNT : 1)) {
+    if (!IdentifyingConstants.occurIn(key)
+        && queryCount
+            > (key.type().equals(DataType.BOOLEAN) ? LearningCosts.MAX_SESSION_QUERY_COUNT : 1)) {
       keys.add(key);
     }
     return keys;

@@ -153,9 +153,7 @@ final class TemplateCollector {
     addKeys(call.filter());
   }
 
-  /**
-   * Divides an aggregate of a CASE whose conditions require keys, and returns whether it did.
-   */
+  /** Divides an aggregate of a CASE whose conditions require keys, and returns whether it did. */
   private boolean addBranches(AggregateCall call) {
     if (call.arguments().size() != 1
         || !call.filter().equals(Expression.TRUE)
