@@ -90,7 +90,7 @@ public record MissingFile(Part part, StoredFile file, boolean isLost) {
 
   private static boolean isConclusive(
       StorageNodeInfo node, Set<Integer> silentNodeIds, Set<Integer> failedDriveNodeIds) {
-    return node.isLive() && !failedDriveNodeIds.contains(node.id())
+    return (node.isLive() && !failedDriveNodeIds.contains(node.id()))
         ? !node.hasNewDisk() && !silentNodeIds.contains(node.id())
         : node.draining();
   }
