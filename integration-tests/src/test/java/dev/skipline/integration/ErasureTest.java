@@ -160,7 +160,9 @@ class ErasureTest {
         "SELECT count(*) FROM (SELECT definition FROM system.%s) d WHERE strpos(definition, '%s') > 0";
     String templates = learned.formatted("query_templates", RULE_LITERAL);
     String query =
-        "SELECT sum(length(md5(number || '%1$s'))) FROM restored WHERE number NOT LIKE '%1$s%%'"
+        "SELECT sum(length(md5(number || '%s'))) FROM restored".formatted(RULE_LITERAL);
+    String prefixQuery =
+        "SELECT sum(length(md5(tower::text))) FROM restored WHERE number NOT LIKE '%s%%'"
             .formatted(RULE_LITERAL);
     try (Connection connection = cluster.connect()) {
       executeSql(connection, "SET skipline.cache = off");
@@ -168,8 +170,13 @@ class ErasureTest {
           "a learned rollup serves the query with the literal",
           () -> queryRows(connection, "EXPLAIN ANALYZE " + query).toString().contains("learned_"));
       assertThat(queryRows(connection, query)).containsExactly(Integer.toString(32 * 14_000));
+      StorageFaults.waitUntil(
+          "a template has the literal",
+          () -> {
+            queryRows(connection, prefixQuery);
+            return !queryRows(connection, templates).equals(List.of("0"));
+          });
     }
-    assertThat(cluster.queryRows(templates)).doesNotContain("0");
     cluster.killNodes("broker-2");
     cluster.executeSql("DELETE FROM dropped WHERE tower = 5 WITH PURGE; DROP TABLE dropped");
     cluster.waitUntilResult(
