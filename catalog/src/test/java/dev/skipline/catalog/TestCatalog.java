@@ -96,7 +96,7 @@ public final class TestCatalog {
             .mapToObj(index -> "%08x%024x".formatted(digest.hashCode(), index))
             .toList();
     return Commit.NewLoad.of(loadId, digest, 1, List.of(digest), List.of())
-        .withDuplicateCheck(null, LoadedFiles.of(entries, null, List.of()), null);
+        .withDuplicateCheck(null, LoadedFiles.of(entries, null, List.of(), null), null);
   }
 
   /** Returns a part whose manifest is the first of {@code files}. */
