@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.broker.admission.Admission;
 import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.Router;
@@ -14,6 +15,7 @@ import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -86,6 +88,10 @@ public final class Broker implements Database, AutoCloseable {
     erasures.start(sessions);
   }
 
+  Admission getAdmission() {
+    return storage.getRouter().getAdmission();
+  }
+
   public BrokerPeers getPeers() {
     return peers;
   }
@@ -131,12 +137,12 @@ public final class Broker implements Database, AutoCloseable {
 
   @Override
   public void changeSchema(SchemaChange change, QueryContext context) {
-    openSession(_ -> {}).changeSchema(change, context);
+    openSession(_ -> {}, context.getMemory()).changeSchema(change, context);
   }
 
   @Override
-  public SessionDatabase openSession(Consumer<SqlException> terminateSession) {
-    SessionCatalog view = new SessionCatalog(catalog, terminateSession);
+  public SessionDatabase openSession(Consumer<SqlException> terminateSession, MemoryBudget memory) {
+    SessionCatalog view = new SessionCatalog(catalog, terminateSession, memory);
     return new BrokerSession(this, view, loads.withCatalog(view));
   }
 
