@@ -7,6 +7,7 @@ import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.type.DataType;
@@ -74,6 +75,29 @@ class DefinitionLimitsTest {
     }
     assertThat(catalog.getState().retained().removals()).hasSize(50);
     assertThat(measureSnapshot() - initialBytes).isLessThan(50 * 2000);
+  }
+
+  @Test
+  void removalsDoNotCopyTheHistoryOfALoadId() {
+    int fileCount = 100;
+    for (int version = 0; version < 100; version++) {
+      catalog.submitCommand(
+          createCommit()
+              .withLoad(TestCatalog.createLoad("towers", "version_" + version, fileCount))
+              .withRemovedLoads(version == 0 ? List.of() : List.of("towers")));
+    }
+    // Each version's entries of 32 bytes are in its removal and in the live record.
+    assertThat(measureSnapshot()).isLessThan(100 * 3 * 32 * fileCount);
+
+    catalog.submitCommand(
+        createCommit()
+            .withRemovedLoads(List.of("towers"))
+            .withRestoredRemoval(catalog.getState().retained().removals().firstKey()));
+    LoadRecord restored =
+        catalog.getState().getLoads(catalog.getTable().schema().id()).get("towers");
+    assertThat(restored.digest()).isEqualTo("version_0");
+    assertThat(restored.supersededDigests()).hasSize(99);
+    assertThat(restored.files().listSupersededEntries()).hasSize(99 * fileCount);
   }
 
   @Test

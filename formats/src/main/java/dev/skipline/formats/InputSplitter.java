@@ -6,6 +6,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.task.TaskMemory;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,7 +32,7 @@ public final class InputSplitter {
    * @param observeDecompressed wraps the decompressed bytes of {@code input}, if it is compressed
    * @param footer the Parquet footer that preceded {@code input}, or no bytes
    * @param scratchDirectory holds a Parquet file while its footer is awaited
-   * @param memory is charged for decompression and metadata until its owner closes it
+   * @param memory is charged for long rows, and for decompression and metadata until it is closed
    * @param report receives the decisions about the input as a whole
    */
   public static void splitInput(
@@ -45,34 +46,39 @@ public final class InputSplitter {
       InputReport report,
       SplitSink sink)
       throws IOException {
-    try {
-      switch (options.format()) {
-        case PARQUET ->
-            new ParquetSplitter(columns, options, memory, report, sink)
-                .splitFile(input, footer, scratchDirectory);
-        case BINARY -> BinarySplitter.splitRecords(input, columns, options, report, sink);
-        case CSV, TEXT ->
-            TextSplitter.splitRecords(
-                openText(input, observeDecompressed, options, memory),
-                columns,
-                options,
-                report,
-                sink);
-      }
-    } catch (EOFException _) {
-      throw InputErrors.createFileError(options.fileName(), "the file is truncated");
+    TaskMemory.callBound(
+        memory,
+        () -> {
+          try {
+            switch (options.format()) {
+              case PARQUET ->
+                  new ParquetSplitter(columns, options, memory, report, sink)
+                      .splitFile(input, footer, scratchDirectory);
+              case BINARY -> BinarySplitter.splitRecords(input, columns, options, report, sink);
+              case CSV, TEXT ->
+                  TextSplitter.splitRecords(
+                      openText(input, observeDecompressed, options, memory),
+                      columns,
+                      options,
+                      report,
+                      sink);
+            }
+          } catch (EOFException _) {
+            throw InputErrors.createFileError(options.fileName(), "the file is truncated");
 
-    } catch (CharacterCodingException _) {
-      throw SqlException.of(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "%s: invalid byte sequence for the file's encoding",
-          options.fileName());
-    } catch (IOException failure) {
-      throw new SqlException(
-          SqlState.IO_ERROR,
-          options.fileName() + ": cannot read the input: " + failure.getMessage(),
-          failure);
-    }
+          } catch (CharacterCodingException _) {
+            throw SqlException.of(
+                SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                "%s: invalid byte sequence for the file's encoding",
+                options.fileName());
+          } catch (IOException failure) {
+            throw new SqlException(
+                SqlState.IO_ERROR,
+                options.fileName() + ": cannot read the input: " + failure.getMessage(),
+                failure);
+          }
+          return null;
+        });
   }
 
   /** Reads the copy of the Parquet footer that the footer_length option announces. */

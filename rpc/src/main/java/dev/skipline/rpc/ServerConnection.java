@@ -13,8 +13,10 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.TaskUsage;
+import dev.skipline.core.task.WorkloadGroup;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -288,7 +291,17 @@ final class ServerConnection extends FrameHandler {
       return;
     }
     server.checkIncarnation(method, callerIncarnationId);
-    if (call.hasTaskHeader) {
+    if (registration.isTask() && !call.hasTaskHeader) {
+      // The caller's release sends this method without a task context.
+      call.attachTask(
+          admission.createTask(
+              new TaskContext(
+                  ThreadLocalRandom.current().nextLong(),
+                  WorkloadGroup.DEFAULT,
+                  TaskContext.NO_DEADLINE,
+                  SemanticsVersion.CURRENT)));
+    }
+    if (call.task != null) {
       call.getTask().setRunning(true);
     }
     Q request =
