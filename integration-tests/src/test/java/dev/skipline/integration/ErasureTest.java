@@ -159,8 +159,7 @@ class ErasureTest {
     String learned =
         "SELECT count(*) FROM (SELECT definition FROM system.%s) d WHERE strpos(definition, '%s') > 0";
     String templates = learned.formatted("query_templates", RULE_LITERAL);
-    String query =
-        "SELECT sum(length(md5(number || '%s'))) FROM restored".formatted(RULE_LITERAL);
+    String query = "SELECT sum(length(md5(number || '%s'))) FROM restored".formatted(RULE_LITERAL);
     String prefixQuery =
         "SELECT sum(length(md5(tower::text))) FROM restored WHERE number NOT LIKE '%s%%'"
             .formatted(RULE_LITERAL);
