@@ -8,7 +8,8 @@ import dev.skipline.backup.store.ObjectStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
@@ -18,8 +19,9 @@ import software.amazon.awssdk.services.s3.model.ObjectVersion;
 class VersionedBucketTest {
   private static final String LOCATION = TestS3Server.BUCKET_URL + "/site";
 
-  @Test
-  void expirationDeletesTheVersionsOfUnnamedFilesOnly() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"Enabled", "Suspended"})
+  void expirationDeletesTheVersionsOfUnnamedFilesOnly(String status) throws Exception {
     try (TestS3Server s3 = new TestS3Server();
         S3Client client = s3.createClient();
         ObjectStore archive =
@@ -40,6 +42,10 @@ class VersionedBucketTest {
         store.deleteObject(key);
       }
 
+      client.putBucketVersioning(request ->
+          request
+              .bucket("bucket")
+              .versioningConfiguration(versioning -> versioning.status(status)));
       s3.runSkipline("backup", "expire", LOCATION, "--keep", "1").assertSuccess();
       assertThat(listVersionKeys(client))
           .contains("site/" + namedKey)
