@@ -1,7 +1,7 @@
 # State of every known bug
 
 Models found all of these. Each has a file in [bugs/](bugs). D is lost data, W a wrong answer, S security, C a crash or hang, B another
-broken promise, J and L what the journal and manual admitted, R a bug of the [unreleased tree](choice-of-base.md) (the *base*), and N and K
+broken promise, J and L what the journal and manual admitted, R a bug of the [unreleased tree](choice-of-base.md) (the *base*), and N, K and V
 later finds. "Fixed earlier" means that the base had the fix. A *case* is the finder's script, which exits with 0 if it passes, 1 on the
 defect and 2 if its set-up fails. An empty cost was not measured.
 
@@ -175,33 +175,26 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N271 | fixed | RestoreHistoryTest (seen failing), CatalogRestoreTest | not rerun | a snapshot field after a forced restore |
 | N232, N237 | fixed with K5 | StringTypeDifferentialTest (seen failing) | pass | |
 | N233 | fixed | StringTypeDifferentialTest, SessionSemanticsTest (seen failing) | pass | |
-| N280 | fixed, except on old nodes during a rolling upgrade | LoadRerunTest (seen failing), BlankInputTest (one expected failure) | none | |
-| N281 | [fixed](bugs/N281-key-spellings-and-quoted-keywords.md), except for some pairs of spellings of one key (one expected failure) | GroupKeyDifferentialTest, SqlFeatureDifferentialTest (seen failing) | pass | |
 | N282 | fixed | FailureDetectorTest (seen failing) | none | |
 | N290 | fixed: expressions are timed on a sample, and a build that far exceeds its prediction is stopped. A model tester found it. | LearningTest | none | |
 | N300 | [fixed](bugs/N300-unsent-shuffle-responses.md) | ResponseWindowTest | not rerun | |
-| N301 | [open](access-control.md): the cost of a query shows through a view. A model tester found it, and five leaks through errors, which are fixed. | AccessControlTest (one expected failure) | none | |
 | K35 | [fixed](backups.md) | RepositoryRaceTest (seen failing) | none | a list of keys per `expire` |
 | K36 | [fixed](backups.md) | BackupStateTest, RestoreHistoryTest (seen failing), BackupTest | none | only an unused cluster accepts such a backup |
 | Ten faults of unreleased backups | [fixed](backups.md#faults-of-this-code) | RepositoryRaceTest, BackupProtocolTest, StoreLocationTest (seen failing; two faults have no test) | none | a few more listings per command |
 | N302 | [fixed](per-key-work.md): a distinct count merged by value was too low after a node died and the repeated scan spilled. A model found it by reading. | StageRecoveryTest (seen failing) | none | |
-| N310 | [fixed](bugs/N310-compressed-rerun-without-suffix.md), with a remainder under K8 | CompatibilityTest (seen failing), UnrecognizedRerunTest (expected failure) | none | |
+| N310 | [fixed](bugs/N310-compressed-rerun-without-suffix.md) | CompatibilityTest (seen failing), UnrecognizedRerunTest | none | |
 | N311 | fixed; an added member that starts late belongs to K1 | MemberChangeSimulationTest (seen failing), RemovedMemberTest, RecoveryStepTest | none | up to 3 s at a start without a marker holder |
 | N312 | [open](bugs/N312-advisor-rebuilds-a-redundant-rollup.md) | none | none | |
 | N330 to N335 | [fixed](delete-check.md) before `DELETE` was released | DeleteTest, LiteralsTest, QueryLogTest, IndexSelectorTest (seen failing) | none | |
 | L4, L5 | open: [a large DELETE stalls reads](catalog-scale.md); [learned data on a shared disk](release-comparison.md) | none | none | |
-| RouterTest.onlyLastingExcessOutweighsTheHomeReplica | open: it failed once in four runs on four overloaded cores, with no excess penalty applied. The cause is unknown. | | | |
 | ExchangeTasksTest, CpuSchedulerTest (CI) | fixed: a slot's wait went uncounted if the slot was freed before the thread began to wait; a test assumed that a spinning task never lacks its core for a tick | the same | | |
-| E1 | [open](erasure.md): literals of learned rollups stay in the catalog's log | ErasureTest (expected failure) | none | |
 | N303 | [fixed](backups.md); a model found it in review | RepositoryRaceTest | none | |
-| K1 | fixed, except for two [undetectable rollbacks](bugs/K1-no-witness.md) | MemberChangeSimulationTest, RemovedMemberTest (both seen failing; two expected failures), RecoveryStepTest, RaftDirectoryTest | pass | upgrade steps; a restart to grow from one member |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
 | K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |
 | K4 | fixed | GroupKeyDifferentialTest (seen failing) | pass | a few rare keys are refused |
 | K5 | fixed | StringTypeDifferentialTest (seen failing) | pass | upgrade steps |
 | K6 | fixed; a `--decimal-separator`, `--time-zone` or `--null` meant for another column is undetectable | OptionScopeTest (seen failing) | pass, with the option that the error names | some real epochs need a column list |
 | K7 | fixed | LoadRerunTest (seen failing) | none | |
-| K8 | fixed; a file that may be in a load from before the upgrade is refused, except for the undecidable cases in docs/loading.md | LoadRerunTest, CompatibilityTest (both seen failing), FileMatcherTest, UnrecognizedRerunTest (expected failures) | none | 32 bytes per file |
 | K9 | fixed | HttpFramingTest (seen failing) | pass | large HTTP/1.0 responses are spilled |
 | K10 | fixed | ParquetCopyMemoryTest, ParquetCopyTest (seen failing in part) | 3 pass | no page index |
 | K11 | fixed | CsvFormulaTest (seen failing) | none | |
@@ -226,3 +219,60 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | Lead: DistributedMerge | fixed | ReadFailureTest.brokerMergesOneTaskAtATimeIfNoNodeReachesAnother | none |  |
 | LargeValueScanTest (CI) | fixed | LargeValueScanTest.sortsAndAggregatesWideRows | none | smaller blocks above 128 expressions |
 | Leads: StoredSource, replace_load_id (by reading), correlated IN list | not reproduced |  |  |  |
+
+## Release 0.2.1
+
+[The known issues](../docs/known-issues.md) list what is open.
+
+| ID | State | Test | Case | Cost |
+|---|---|---|---|---|
+| V1 | fixed | NameResolutionTest.shadowedNamesGiveNoAccess | index_name_shadows_privilege_check | An index hides a table in a later schema |
+| V2 | fixed | NameResolutionTest | set_config_bypasses_delete_privilege, dotted_name_enters_concurrently_created_schema | Dotted names in public need ADMIN until finalize-upgrade |
+| V3 | fixed | NameResolutionTest | rename_splits_load_across_tables, load_split_by_table_rename, multi_file_load_fails_on_table_rename, sharded_load_fails_on_column_rename | COPY option TABLE_ID and function table_id; one more query per load |
+| V4 | fixed | ConflictTest | move_removes_uncopied_rows_after_table_recreation, move_by_drop_load_removes_uncopied_rows | A move is checked until COMMIT |
+| V5 | fixed | NameResolutionTest.commitFailsIfANameDenotesAnotherObject | view_definition_follows_concurrent_rename | Two stored fields; a cascading drop is tried once on the broker |
+| V6 | fixed | RetentionPendingPartsTest, CompactorTest, GracePeriodTest.keepsRowsAndMergesUnderMaximumRetention | pass | none |
+| V7 | fixed | AccessChangeTest, CommandAdmissionTest, AccessControlTest.largeChangesOfAccessAreAppliedOrRefused | three pass; grant_on_all_tables not rerun, but its stopped cluster starts | the leader applies changes of definitions twice and one at a time; new limits |
+| V8 | fixed; part records have no limit | DefinitionLimitsTest, CommandAdmissionTest | not rerun; the three stopped clusters start | load records are limited; file names beyond 192 KiB compressed per load are dropped |
+| V9 | fixed | RollupMatcherTest.matcherRetainsNoKeyAfterItsUse | pass | none measured |
+| V10 | fixed | BrokerMemoryTest, CancellationTest, WorkloadGroupTest, RollupBudgetTest | resources/delete_exhausts_storage_heap, delete_ignores_cancellation | A DELETE can fail with 53000, 53200 or 53400; view expressions over 48 MiB run one at a time per node |
+| V11 | fixed | BrokerMemoryTest, UnpooledBudgetTest | limits/computed_table_rows_exhaust_broker_heap, uncharged_insert_buffers_exhaust_broker_heap, unfinished_copy_rows_exhaust_broker_heap | A full broker refuses such statements with 53000, and may close an idle session with buffered rows |
+| V12 | fixed | RequestOutcomeTest (seen failing) | changes/jdbc_autosave_loses_acknowledged_insert | No earlier savepoint survives a failed one |
+| V13 | fixed | RequestOutcomeTest (seen failing) | clients/failed_request_commits_insert, discard_temp_commits_implicit_transaction (2) | DISCARD of temporary tables reads the catalog |
+| V14 | fixed | RequestOutcomeTest (seen failing) | clients/bind_failure_keeps_load_settings, clients/autocommit_jdbc_batch_retry_doubles_rows | A split batch is refused after its first part |
+| V15 | [fixed](bugs/V15-reload-skipped-without-rows.md) | RevivalTest (seen failing) | 2 pass | such a restore needs feature level 6 |
+| V16 | fixed | RequestOutcomeTest, SessionSemanticsTest, HttpApiTest, SqlCommandTest (seen failing) | five | A script must end its block |
+| V17 | [fixed](bugs/V17-erased-rows-return.md) | RevivalTest (seen failing), CompatibilityTest | 4 pass | 32 bytes per COPY; refusals are per load, not per file |
+| V18 | [fixed](bugs/V18-insert-resend-revives-load.md) | RevivalTest (seen failing) | 3 pass | two hashes per inserted value; 64 bytes per load |
+| V19 | fixed | ConflictTest, CompatibilityTest | replacing_insert_select_revives_erased_rows, erasure_misses_concurrent_restore, overwrite_ignores_retention_restore, overwrite_misses_restored_days | A new catalog command. Before finalize-upgrade, any restore in the cluster can fail an overwrite |
+| V20 | [fixed](bugs/V20-rows-double.md) | RevivalTest (seen failing), UnrecognizedRerunTest | 3 pass | 32 bytes per file with a padded partition value |
+| V21 | fixed | FaultyLocationTest, S3StoreTest (seen failing) | 3 pass | one more read per small object |
+| V22 | [fixed](bugs/V22-delete-discards-copies.md) | PartRelocationTest | operations/delete_discards_repair_copies | none |
+| V23 | fixed | SessionSemanticsTest, CsvFormulaTest (seen failing) | clients/repeated_parameter_truncates_insert_value | CSV changes text such as a;-b |
+| V24 | fixed, partly by refusal | ParquetAnnotationTest, ParquetInputTest, TextMisreadTest (seen failing) | 3 pass | |
+| V25 | fixed | EarlierViewTest (seen failing) | 4 pass | |
+| V26 (roles, system) | fixed | NameResolutionTest | temporary_table_ignores_set_role, view_of_system_table_uses_reader_privileges, system_tables_show_uncommitted_load | See the upgrade steps |
+| V26 (cache) | fixed | ResultCacheTest | passes | cold caches at finalize-upgrade |
+| V27 | fixed | VersionedBucketTest (seen failing) | passes, by refusal | rights on versions |
+| V28 | fixed | ConsoleTest (seen failing) | none | Sparse buckets are drawn as points |
+| V31 | its three cases are fixed | ConflictTest | restore_then_delete, compaction_fails_transaction, overwrite_fails_after_delete_of_late_row | One catalog entry per staged removal; an overwrite reads the load numbers of its days' mixed parts |
+| V40 (DELETE and restore) | fixed | ConflictTest | delete_conflict_with_restore_is_not_retryable | None |
+| V44 | fixed | TextMisreadTest (seen failing) | none | |
+| E1 | [fixed](bugs/E1-learned-literals.md) | ErasureTest, SelectorTest, IdentifyingConstantsTest | none | predicates with such constants on columns with many values get no learned rollup |
+| K1 | [fixed for four or more storage nodes](bugs/K1-member-list.md); open for too few | RemovedMemberTest, MemberChangeSimulationTest | none | a catalog restart needs 3 storage nodes (4 nodes: no longer with two down), or a zone's count plus 3 in a large cluster |
+| K8 | fixed by refusal | UnrecognizedRerunTest, CompatibilityTest | none | files near the days of an old load need a load ID |
+| N280 | fixed by refusal | UpgradeRulesTest, BlankInputTest | none | no replacement through a node of protocol 4 |
+| N281 | fixed, partly by refusal | GroupKeyDifferentialTest (seen failing) | none | some matching pairs are refused |
+| N301 | fixed | AccessControlTest (was an expected failure) | none | max_rows_read does not bound filtered reads of such views |
+| N400 | fixed | JdbcOptionsTest (seen failing) | the tester's | |
+| N401 | loss fixed; limit open | RequestOutcomeTest | the tester's | |
+| N402 | fixed | NameResolutionTest.tableOfAnotherUserCapturesNoLoad | load_table_name_captured_by_public_table | An ambiguous --table is refused |
+| N403 | fixed from feature level 6 | CatalogStateTest.retentionRemovesOnlyExpiredDaysOfAllProjections | pass | none |
+| N404 | fixed | ConflictTest | restored_copy_shares_load_numbers | None |
+| N407 | [fixed](bugs/N407-resend-moves-values.md) | RevivalTest (not seen failing) | tester's script, not rerun | 32 bytes per load |
+| N408 | [fixed](bugs/N408-failed-drive-files-are-lost.md) | DriveTest | failed_drives_report_returning_files_as_lost | a drive that is gone needs admin drain before DISCARD |
+| N409 | [fixed](bugs/N409-held-vector-replaces-part.md) | PartRelocationTest | held_deletion_vector_replaces_part | none |
+| N410 | fixed | SecuredClusterTest | idle_transaction_blocks_erasure | A transaction with a change that is idle for --stall-timeout is closed |
+| N411 | fixed | NameResolutionTest.grantOpensNoOlderDefinition | repeatable_read_reads_ungranted_column | 40001 for column grants after a concurrent rename or DROP COLUMN |
+| N412 | fixed | DateTimeDifferentialTest (seen failing) | passes | |
+| RouterTest, ReadFailureTest, LookupScaleTest (CI) | tests corrected: [router](bugs/router-test-omits-slow-nodes.md), [retry](bugs/J9-retries-in-routing-tests.md), [cold reads](bugs/lookup-scale-test-finds-cached-files.md) | the same | none | |
