@@ -79,6 +79,7 @@ public final class CatalogCodec {
           Map.entry(CatalogCommand.ReserveIds.class, "reserve_ids"),
           Map.entry(CatalogCommand.WithReservedIds.class, "with_reserved_ids"),
           Map.entry(CatalogCommand.CheckTable.class, "check_table"),
+          Map.entry(CatalogCommand.CheckRows.class, "check_rows"),
           Map.entry(SchemaChange.TruncateTable.class, "truncate_table"),
           Map.entry(SchemaChange.CreateTable.class, "create_table"),
           Map.entry(SchemaChange.DropTable.class, "drop_table"),

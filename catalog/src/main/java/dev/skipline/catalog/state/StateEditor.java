@@ -131,6 +131,7 @@ final class StateEditor {
         value = applyCommand(command.command());
       }
       case CatalogCommand.CheckTable command -> TransactionRules.checkTable(previous, command);
+      case CatalogCommand.CheckRows command -> RowConflicts.checkRows(previous, command);
       case CatalogCommand.CommitTransaction _ ->
           throw new IllegalArgumentException("a transaction must be the command of its entry");
       case CatalogCommand.AbortWrite(long writeId) -> openWrites = openWrites.minus(writeId);

@@ -75,11 +75,7 @@ public final class TransactionRules {
   public static SqlException convertRejection(SqlException rejection) {
     return switch (rejection.getState()) {
       case INSUFFICIENT_PRIVILEGE, INVALID_AUTHORIZATION_SPECIFICATION -> rejection;
-      default ->
-          SqlException.of(
-              SqlState.SERIALIZATION_FAILURE,
-              "could not serialize access due to a concurrent change; repeat the transaction: %s",
-              rejection.getMessage());
+      default -> new TransactionConflictException(String.valueOf(rejection.getMessage()));
     };
   }
 
@@ -92,7 +88,7 @@ public final class TransactionRules {
           schema.name());
     }
     if (check.loadVersion() != null) {
-      checkNoNewLoad(state, schema, check.loadVersion());
+      RowConflicts.checkNoNewRows(state, schema.id(), check.loadVersion(), _ -> true);
     }
     if (check.rowCount() != null && check.rowCount() != countRows(state.getTable(schema.id()))) {
       throw SqlException.of(
@@ -102,25 +98,7 @@ public final class TransactionRules {
     }
   }
 
-  public static long countRows(Table table) {
+  static long countRows(Table table) {
     return table.getParts(Projection.BASE_ID).getRowCount();
-  }
-
-  /** Throws if another transaction has committed or restored a load after {@code loadVersion}. */
-  static void checkNoNewLoad(CatalogState state, TableSchema table, long loadVersion) {
-    if (table.isTemporary()) {
-      return;
-    }
-    for (LoadRecord load : state.getLoads(table.id()).values()) {
-      long version = Math.max(load.loadVersion(), load.restoreVersion());
-      // The loads of earlier steps have the version after that of the state.
-      if (!load.removed() && version > loadVersion && version <= state.loadVersion()) {
-        throw SqlException.of(
-            SqlState.SERIALIZATION_FAILURE,
-            "load \"%s\" of table \"%s\" was committed after this transaction copied the table or began to discard its rows",
-            load.loadId(),
-            table.name());
-      }
-    }
   }
 }

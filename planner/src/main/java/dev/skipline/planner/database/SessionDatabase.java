@@ -3,7 +3,6 @@ package dev.skipline.planner.database;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
-import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,15 +27,23 @@ public interface SessionDatabase extends Database {
   void stageChanges(long loadVersion, Runnable action);
 
   /**
-   * Makes the transaction fail if it goes on to discard {@code table} with other rows than these.
+   * Makes the transaction fail if it goes on to remove rows of {@code table} that {@code snapshot}
+   * lacks, or any after another transaction has removed or restored some.
    */
-  void recordCopy(Table table, long loadVersion);
+  void recordCopy(TableSchema table, Snapshot snapshot);
 
   /**
-   * Call after a DELETE. Throws 40001 if the transaction has copied {@code table}, and another one
-   * has since added rows that this one deletes, or has removed or restored any.
+   * Call after a DELETE that has found no row. Throws 40001 if the transaction has copied {@code
+   * table}, and another one has since removed or restored rows of it, or replaced it.
    */
   void checkMove(TableSchema table);
+
+  /**
+   * Call if IF EXISTS finds no relation or schema. Throws 40001 if the transaction has copied a
+   * table that had {@code localName} or was in that schema, and another one has since dropped or
+   * renamed it.
+   */
+  void checkMissingName(String localName);
 
   int getStagedCount();
 
