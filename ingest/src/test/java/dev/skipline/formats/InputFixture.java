@@ -106,6 +106,9 @@ public final class InputFixture implements SplitSink {
           option.substring(0, option.indexOf('=')), option.substring(option.indexOf('=') + 1));
     }
     InputFixture fixture = new InputFixture(columns, optionsByName.get("file_name"));
+    // The buffer of a long row is charged, twice while it grows.
+    int maxRowBytes = InputBlockReader.MAX_RECORD_BYTES;
+    long rowBytes = input.available() > maxRowBytes ? 2L * maxRowBytes : 0;
     InputSplitter.splitInput(
         input,
         decompressed -> decompressed,
@@ -113,7 +116,7 @@ public final class InputFixture implements SplitSink {
         columns,
         InputOptions.parse(optionsByName),
         scratchDirectory,
-        new MemoryBudget("input", MEMORY_BYTES, null),
+        new MemoryBudget("input", MEMORY_BYTES + rowBytes, null),
         fixture.report,
         fixture);
     fixture.notices = fixture.report.finishReport();

@@ -1,5 +1,6 @@
 package dev.skipline.integration;
 
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.integration.ConflictPair.Change;
@@ -107,6 +108,24 @@ class ConflictTest {
       assertThat(fixture.queryRows("SELECT id FROM hourly WHERE id BETWEEN 1 AND 7 ORDER BY id"))
           .containsExactly("1", "6", "7");
       assertSucceeds(fixture, "ALTER TABLE hourly DROP LOAD 'early'");
+    }
+  }
+
+  @Test
+  void removalFromATemporaryTableIgnoresOtherCommits() throws Exception {
+    cluster.executeSql("CREATE TABLE bystander (id int)");
+    for (String removal :
+        List.of(
+            "ALTER TABLE scratch DROP LOAD 'first'",
+            "SET skipline.replace_load_id = 'first'; INSERT INTO scratch VALUES (2)")) {
+      try (Connection session = cluster.connect()) {
+        TestCluster.executeSql(session, "CREATE TEMP TABLE scratch (id int)");
+        TestCluster.executeSql(session, "SET skipline.load_id = 'first'; INSERT INTO scratch VALUES (1)");
+        TestCluster.executeSql(session, "BEGIN; " + removal);
+        cluster.executeSql("INSERT INTO bystander VALUES (1)");
+        TestCluster.executeSql(session, "COMMIT");
+        assertThat(TestCluster.queryRows(session, "TABLE scratch")).doesNotContain("1");
+      }
     }
   }
 

@@ -79,8 +79,10 @@ final class MemoryAdmission {
             Math.min(1, charge),
             System.nanoTime(),
             context.isNarrow());
+    boolean isQueued;
     synchronized (this) {
       queue.addTicket(ticket, permitHolders.contains(context));
+      isQueued = !ticket.admission.isDone();
       permitHolders.add(context);
     }
     Permit permit =
@@ -90,7 +92,7 @@ final class MemoryAdmission {
             queue.removeTicket(ticket);
           }
         });
-    if (ticket.admission.isDone()) {
+    if (!isQueued) {
       return permit;
     }
     CompletableFuture<Boolean> admission = ticket.admission.copy();

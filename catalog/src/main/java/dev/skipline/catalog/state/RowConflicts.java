@@ -25,9 +25,10 @@ public final class RowConflicts {
    *
    * @param state may include the transaction's own steps, which have the version after its own
    */
-  public static boolean hasNewRows(LoadRecord load, long snapshotVersion, CatalogState state) {
+  public static boolean hasNewRows(long tableId, LoadRecord load, long snapshotVersion, CatalogState state) {
     long version = Math.max(load.loadVersion(), load.restoreVersion());
-    return version > snapshotVersion && version <= state.loadVersion();
+    // A temporary table has one writer, whose loads share their version with others' commits.
+    return version > snapshotVersion && version <= state.loadVersion() && !state.getTable(tableId).schema().isTemporary();
   }
 
   /**
@@ -36,7 +37,7 @@ public final class RowConflicts {
   public static void checkNoNewRows(
       CatalogState state, long tableId, long snapshotVersion, Predicate<LoadRecord> isSelected) {
     for (LoadRecord load : state.getLoads(tableId).values()) {
-      if (!load.removed() && isSelected.test(load) && hasNewRows(load, snapshotVersion, state)) {
+      if (!load.removed() && isSelected.test(load) && hasNewRows(tableId, load, snapshotVersion, state)) {
         throw SqlException.of(
             SqlState.SERIALIZATION_FAILURE,
             "load \"%s\" of table \"%s\" was restored or committed after this transaction copied the table or began to discard its rows",

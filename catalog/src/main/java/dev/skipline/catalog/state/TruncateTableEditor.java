@@ -12,10 +12,7 @@ final class TruncateTableEditor {
 
   static void applyChange(StateEditor editor, SchemaChange.TruncateTable change) {
     Table table = editor.getTable(change.tableId());
-    if (!table.schema().isTemporary()) {
-      RowConflicts.checkNoNewRows(
-          editor.previous, change.tableId(), change.loadVersion(), _ -> true);
-    }
+    RowConflicts.checkNoNewRows(editor.previous, change.tableId(), change.loadVersion(), _ -> true);
     PSortedMap<String, LoadRecord> loads = editor.previous.getLoads(change.tableId());
     List<LoadRecord> liveLoads = loads.values().stream().filter(load -> !load.removed()).toList();
     editor.putTable(table.withParts(Map.of()));

@@ -43,7 +43,7 @@ record RemovalTargets(
     Set<Long> loadNumbers = Set.copyOf(listLoadNumbers());
     for (LoadRecord load : resolveIds(state, tableId, removedIds).loads) {
       if (!loadNumbers.contains(load.loadNumber())
-          || RowConflicts.hasNewRows(load, loadVersion, state)) {
+          || RowConflicts.hasNewRows(tableId, load, loadVersion, state)) {
         throw SqlException.of(
             errorState,
             "load \"%s\" was committed or restored after this statement began; repeat the statement to remove that load",
