@@ -193,6 +193,8 @@ class ErasureTest {
         "remove-broker",
         cluster.queryRows("SELECT pending_brokers[1]" + LAST_ERASURE).getFirst());
     cluster.waitUntilResult("SELECT state" + LAST_ERASURE, "complete");
+    // The next queries name the literal, and so put it into the query log again.
+    assertThat(findTraces(RULE_LITERAL)).isEmpty();
     assertThat(cluster.queryRows(learned.formatted("learned_projections", RULE_LITERAL)))
         .containsExactly("0");
     assertThat(cluster.queryRows(templates)).containsExactly("0");
@@ -201,7 +203,7 @@ class ErasureTest {
   @Test
   @Order(5)
   void leavesNoLiteralOfALearnedQueryInTheCatalogHistory() throws Exception {
-    assertThat(findTraces(RULE_LITERAL)).isEmpty();
+    assertThat(findTraces(RULE_LITERAL)).allMatch(file -> file.contains("/query-log/"));
   }
 
   private static void createCalls(String table) throws Exception {
