@@ -4,7 +4,7 @@ Found by a model, as a tester.
 
 - **Symptom.** With `max_rows_read = 1`, a filter on a view failed for a hidden value and succeeded for an absent one. The size of a learned rollup of a reader's expression showed in `system.nodes`.
 - **Cause.** Pruning and learning use all rows of the table.
-- **Fix.** `max_rows_read` is lifted for a statement that filters or joins the rows of a view that hides some, or aggregates a computed value of them. It still applies to plain reads and aggregates of such a view, and to views that hide only columns. The disk figures of `system.nodes` are NULL without `READ`.
+- **Fix.** `max_rows_read` ignores the tables of a view that hides rows, if the statement filters or joins the view or aggregates a computed value of it. It still applies to plain reads and aggregates of such a view, and to views that hide only columns. The disk figures of `system.nodes` are NULL without `READ`.
 
 | Option | Why not |
 |---|---|
@@ -13,5 +13,6 @@ Found by a model, as a tester.
 | Keep a limited reader's predicates above the view | As the first. |
 | Cancel only after a further second | A slow second subquery makes the channel exact again. |
 
+- **Wrong guess:** the first fix lifted the limit for the whole statement. A model, as a tester, then scanned any table by joining it to an empty view. Groupings by the key of an index are still not counted in such a statement.
 - **Tests:** `AccessControlTest.rowLimitDoesNotDistinguishAHiddenValueFromAnAbsentOne`, which was an expected failure, and `diskUseNeedsTheReadPrivilege`, which was not run without the fix.
 - **Cost:** for such statements only `max_statement_timeout` bounds the work. Their duration still depends on hidden rows, as in PostgreSQL.

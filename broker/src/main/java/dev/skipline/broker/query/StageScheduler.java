@@ -130,8 +130,9 @@ final class StageScheduler {
    * rest.
    */
   ExecutablePlan runStages(Plan bound, PlanContext context, MemoryBudget memory) {
-    if (context.hasSecurityBarrier() && SecurityBarriers.testsHiddenRows(bound)) {
-      query.getRowReadLimit().disableLimit();
+    if (context.hasSecurityBarrier()) {
+      SecurityBarriers.streamTestedScans(bound)
+          .forEach(scan -> query.getRowReadLimit().exemptTable(context.getTable(scan.table()).schema().id()));
     }
     StagedPlan plan = new StagedPlan(bound, context);
     Map<Integer, MemoryBudget> budgetsByStage = new HashMap<>();

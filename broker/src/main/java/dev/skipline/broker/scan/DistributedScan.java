@@ -497,11 +497,11 @@ public final class DistributedScan
 
   private void addStatistics(ScanStatistics scanned) {
     readRowCount += scanned.rowsRead();
-    addStatistics(scanned, context);
+    addStatistics(scanned, tableId, context);
   }
 
   /** Adds the reads of one reply to the statistics and the row limit of a statement. */
-  public static void addStatistics(ScanStatistics scanned, QueryContext context) {
+  public static void addStatistics(ScanStatistics scanned, @Nullable Long tableId, QueryContext context) {
     QueryStatistics statistics = context.getStatistics();
     statistics.addCount(Counter.CHUNKS_READ, scanned.chunksRead());
     statistics.addCount(Counter.ROWS_READ, scanned.rowsRead());
@@ -509,7 +509,7 @@ public final class DistributedScan
     statistics.addCount(Counter.DISK_BYTES, scanned.disk().byteCount());
     statistics.addCount(Counter.DISK_READS, scanned.disk().readCount());
     statistics.addCount(Counter.DISK_WAIT_NANOS, scanned.disk().waitNanos());
-    context.getRowReadLimit().addAcceptedRows(scanned.rowsRead());
+    context.getRowReadLimit().addScannedRows(tableId, scanned.rowsRead());
   }
 
   private void acceptResult(List<ScanTask> tasks, ScanResult result) {

@@ -300,6 +300,7 @@ abstract class ConsumerStage implements Stage {
         body instanceof ReadProtocol.RetainedResult held
             ? held.statistics()
             : ((ReadProtocol.Scanned) body).result().statistics(),
+        null,
         context.query());
     if (body instanceof ReadProtocol.RetainedResult held) {
       RemoteResult result = new RemoteResult(node, held, List.of());

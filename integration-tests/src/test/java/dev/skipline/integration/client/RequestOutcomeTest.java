@@ -180,7 +180,7 @@ class RequestOutcomeTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"Bind", "Describe", "skipped Parse", "skipped Bind", "skipped Query", "request"})
+      strings = {"Bind", "Describe", "skipped Parse", "skipped Bind", "skipped Query", "skipped EXECUTE", "EXECUTE", "request"})
   void insertThatNeverStartsClearsItsLoadSettings(String failure) throws Exception {
     String insert = "INSERT INTO outcome_rows VALUES (2)";
     cluster.executeSql("SET skipline.load_id = 'old'; INSERT INTO outcome_rows VALUES (1)");
@@ -205,6 +205,8 @@ class RequestOutcomeTest {
           case "skipped Parse" -> client.sendStatement(insert);
           case "skipped Bind" -> client.sendBind("", "prepared");
           case "skipped Query" -> client.sendMessage('Q', insert);
+          case "skipped EXECUTE" -> client.sendMessage('Q', "EXECUTE prepared");
+          case "EXECUTE" -> client.runQuery("SELECT 1 / 0; EXECUTE prepared");
           default -> client.runQuery("SELECT 1 / 0; " + insert);
         }
         client.synchronize();

@@ -1,5 +1,8 @@
 package dev.skipline.planner.database;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Cancellation;
@@ -10,7 +13,7 @@ public final class RowReadLimit {
   private final Cancellation cancellation;
   private final AtomicLong acceptedRowCount = new AtomicLong();
   private volatile long maxRowCount = Long.MAX_VALUE;
-  private volatile boolean isDisabled;
+  private final Set<Long> exemptTableIds = ConcurrentHashMap.newKeySet();
 
   RowReadLimit(Cancellation cancellation) {
     this.cancellation = cancellation;
@@ -20,14 +23,21 @@ public final class RowReadLimit {
     maxRowCount = rowCount;
   }
 
-  /** Lifts the limit for a statement in which reaching it would reveal a row that a view hides. */
-  public void disableLimit() {
-    isDisabled = true;
+  /** Ignores the scans of a table, since reaching the limit would reveal a row that a view hides. */
+  public void exemptTable(long tableId) {
+    exemptTableIds.add(tableId);
+  }
+
+  /** Like {@link #addAcceptedRows}, for a scan. A null {@code tableId} may be any table. */
+  public void addScannedRows(@Nullable Long tableId, long rowCount) {
+    if (tableId == null ? exemptTableIds.isEmpty() : !exemptTableIds.contains(tableId)) {
+      addAcceptedRows(rowCount);
+    }
   }
 
   /** Counts the rows that an accepted reply has read, and throws if they exceed the limit. */
   public void addAcceptedRows(long rowCount) {
-    if (acceptedRowCount.addAndGet(rowCount) > maxRowCount && !isDisabled) {
+    if (acceptedRowCount.addAndGet(rowCount) > maxRowCount) {
       cancelStatement();
       cancellation.throwIfCanceled();
     }
@@ -35,7 +45,7 @@ public final class RowReadLimit {
 
   /** Takes the total with running requests, in which a hedge counts its rows a second time. */
   void checkReportedRows(long rowCount) {
-    if (rowCount / 2 > maxRowCount && !isDisabled) {
+    if (rowCount / 2 > maxRowCount && exemptTableIds.isEmpty()) {
       cancelStatement();
     }
   }

@@ -1,5 +1,6 @@
 package dev.skipline.planner.optimizer;
 
+import java.util.stream.Stream;
 import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
 
 import dev.skipline.core.expression.Expression;
@@ -95,17 +96,17 @@ public final class SecurityBarriers {
   }
 
   /**
-   * Returns whether {@code plan} tests the rows of a barrier. Hidden rows that pass the test can
-   * then decide how many rows its scans read.
+   * Returns the scans behind the barriers whose rows {@code plan} tests. Hidden rows that pass the
+   * test can decide how many rows these read.
    */
-  public static boolean testsHiddenRows(Plan plan) {
+  public static Stream<Plan.Scan> streamTestedScans(Plan plan) {
     boolean isTest =
         plan instanceof Plan.Selection
             || plan instanceof Plan.Join
             || (plan instanceof Plan.Aggregate aggregate && hasCondition(aggregate));
     return isTest
-        ? containsBarrier(plan)
-        : plan.getInputs().stream().anyMatch(SecurityBarriers::testsHiddenRows);
+        ? streamHiddenScans(plan, false)
+        : plan.getInputs().stream().flatMap(SecurityBarriers::streamTestedScans);
   }
 
   /** A condition can also be in an argument, which the input may compute. */
@@ -123,8 +124,11 @@ public final class SecurityBarriers {
             || plan.getInputs().stream().anyMatch(SecurityBarriers::computesAboveBarrier));
   }
 
-  private static boolean containsBarrier(Plan plan) {
-    return isBarrier(plan) || plan.getInputs().stream().anyMatch(SecurityBarriers::containsBarrier);
+  private static Stream<Plan.Scan> streamHiddenScans(Plan plan, boolean isBehindBarrier) {
+    return plan instanceof Plan.Scan scan && isBehindBarrier
+        ? Stream.of(scan)
+        : plan.getInputs().stream()
+            .flatMap(input -> streamHiddenScans(input, isBehindBarrier || isBarrier(plan)));
   }
 
   private static boolean hidesRows(Plan plan) {
