@@ -158,22 +158,13 @@ final class QueryProtocol implements AutoCloseable {
         }
         default ->
             session.parseStatements(type == 'Q' ? firstField : body.readString()).stream()
-                .anyMatch(this::addsRows);
+                .anyMatch(ParsedStatement::addsRows);
       };
     } catch (SqlException _) {
       return true;
     } finally {
       endMessage();
     }
-  }
-
-  /** An EXECUTE of an unknown name counts, since its request may prepare it. */
-  private boolean addsRows(ParsedStatement parsed) {
-    if (parsed.statement() instanceof SqlStatement.ExecutePrepared(String name, _)) {
-      PreparedStatement prepared = statements.find(name);
-      return prepared == null || prepared.addsRows();
-    }
-    return parsed.addsRows();
   }
 
   /** Attributes the errors of the current message to {@code statement}. */
@@ -186,7 +177,7 @@ final class QueryProtocol implements AutoCloseable {
   private List<ParsedStatement> parseStatements(String sql) {
     mayAddRows = false;
     List<ParsedStatement> parsed = session.parseStatements(sql);
-    mayAddRows = parsed.stream().anyMatch(this::addsRows);
+    mayAddRows = parsed.stream().anyMatch(ParsedStatement::addsRows);
     return parsed;
   }
 
@@ -262,7 +253,7 @@ final class QueryProtocol implements AutoCloseable {
     statements.remove("");
     portals.remove("");
     List<ParsedStatement> parsed = parseStatements(sql);
-    int lastLoadIndex = Lists.transform(parsed, this::addsRows).lastIndexOf(true);
+    int lastLoadIndex = Lists.transform(parsed, ParsedStatement::addsRows).lastIndexOf(true);
     if (parsed.isEmpty()) {
       session.commitImplicitTransaction();
       writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
@@ -287,7 +278,8 @@ final class QueryProtocol implements AutoCloseable {
   /** PREPARE and EXECUTE share their statements with Parse and Bind messages. pg_dump uses them. */
   private Portal createSimplePortal(String sql, ParsedStatement parsed) {
     if (parsed.statement() instanceof SqlStatement.ExecutePrepared(String name, var values)) {
-      mayAddRows |= addsRows(parsed);
+      PreparedStatement prepared = statements.find(name);
+      mayAddRows |= prepared != null && prepared.addsRows();
       session.checkTransactionAccepts(parsed);
       PreparedStatement statement = statements.get(name);
       if (statement.loadParsed(session) == null) {
