@@ -7,10 +7,13 @@
 **Cause.** The digest covers the bytes, the options and a column list, but not the column that each field went to. A resend releases the old parts at once, since it was taken to have the same rows.
 
 **Fix.** A load stores a digest of its mapping from fields to column IDs. If a column was renamed, dropped, restored or widened since, a resend needs the same digest, or fails with 55000.
-Each such change takes a column ID, so it shows for loads of earlier releases too. Those have no digest and are refused. An added column alone takes no field from another.
+Each such change takes a column ID, so it shows for loads of earlier releases too. Those have no digest and are refused.
 
 **Not chosen.** Keeping the old rows as a removal: the resend would still succeed with wrong values. Refusing after every change: a widened column would block the repair of a lost file.
 Putting the mapping into the load's digest: the retry of a complete load would be refused, and that of a dropped one accepted.
+
+**Wrong guesses,** which a model found as a tester of the fix. An added column can take a field: `cell_id` beside `cellid`. Such names now need the digest too. And a complete load that replaces
+itself was not checked. `resendKeepsAValueWhoseHeaderMatchesAnAddedColumn` failed before its fix; `rerunThatReplacesItselfKeepsEachValueInItsColumn` was not run without.
 
 **Test.** `RevivalTest.resendOfAnIncompleteLoadKeepsEachValueInItsColumn`.
 

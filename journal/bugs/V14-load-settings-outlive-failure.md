@@ -7,6 +7,7 @@ Found by a model, as a tester of clients. Another confirmed the lead about skipp
 - **Symptom.** After an `INSERT` failed at Bind, or was skipped after an earlier error of its request, the next unrelated load inherited `skipline.replace_load_id` and removed a load.
 - **Cause.** Only execution and syntax errors recorded a load attempt.
 - **Fix.** The protocol knows for each message whether its failure would stop a load: Parse, Bind, Describe, Execute, `EXECUTE`, or a request with a later load. A message that cannot be read counts as one. While load settings are set, the messages that are skipped until Sync are read too.
+- **Missed at first,** as a model suspected as a tester: a skipped `EXECUTE` of an `INSERT` that a Parse message prepared. Two more forms of the test failed for it.
 - **Not chosen.** Clearing the settings at every error is simpler, but a failed `CREATE TABLE` between `SET` and `COPY` would then refuse a load that the manual allows.
 - **Test.** `RequestOutcomeTest.insertThatNeverStartsClearsItsLoadSettings`, whose six forms failed before, and `failedQueryKeepsLoadSettings`.
 

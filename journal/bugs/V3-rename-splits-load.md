@@ -19,3 +19,6 @@ a table's OID derives from its name.
 so the key of their meeting needs the table. `shardsOnBothSidesOfASwapFailAtOnce` is expected to fail.
 
 **Cost.** One more query on each connection that opens before the first has the ID. Before `finalize-upgrade`, each connection resolves the name itself.
+
+A model, as a tester of this fix, found two gaps. `ROLLBACK TO` released the names of loads that it kept, so a swap still divided a transaction's rows. And `DISCARD TEMP` kept the name of a dropped table, which gave `40001`.
+`rollbackToASavepointKeepsTheNamesOfEarlierLoads` and `discardReleasesTheNameOfATemporaryTable` cover them; the tester's scripts show the defects, and the tests were not run without the fixes.

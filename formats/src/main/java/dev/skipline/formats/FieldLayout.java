@@ -94,7 +94,7 @@ public record FieldLayout(
   }
 
   /** Drops letter case and word separators, so that "Tower ID" equals tower_id. */
-  static String normalizeName(String name) {
+  public static String normalizeName(String name) {
     return SEPARATORS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
   }
 }

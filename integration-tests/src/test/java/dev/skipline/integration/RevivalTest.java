@@ -1,5 +1,6 @@
 package dev.skipline.integration;
 
+import dev.skipline.integration.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.cli.load.LoadCommand;
@@ -409,6 +410,32 @@ class RevivalTest {
     assertThat(sendLoad(table, new Request(Route.COPY, List.of(SECOND), "c", "b", false)))
         .isEqualTo("55000");
     assertThat(listRows(table)).hasSize(18);
+  }
+
+  @Test
+  void rerunThatReplacesItselfKeepsEachValueInItsColumn() throws Exception {
+    cluster.executeSql("CREATE TABLE self_replaced (a int, b int)");
+    String[] arguments = {
+      "--load-id=a", "--replace=a", "--header=false", Files.writeString(directory.resolve("pair.csv"), "1,2\n").toString()
+    };
+    runCommand("self_replaced", arguments).assertSuccess();
+    cluster.executeSql("ALTER TABLE self_replaced DROP a, ADD c int");
+    assertThat(runCommand("self_replaced", arguments).errors()).contains("55000");
+    assertThat(cluster.queryRows("SELECT b FROM self_replaced")).containsExactly("2");
+  }
+
+  @Test
+  void resendKeepsAValueWhoseHeaderMatchesAnAddedColumn() throws Exception {
+    cluster.executeSql("CREATE TABLE rematched (day date, cellid int) WITH (time_column = 'day')");
+    String rows = "day,cell_id\n%s,1\n%s,1\n".formatted(OLD_DAY, TODAY);
+    String[] arguments = {"--load-id=a", Files.writeString(directory.resolve("cells.csv"), rows).toString()};
+    runCommand("rematched", arguments).assertSuccess();
+    setRetention("rematched", 10);
+    cluster.waitUntilResult("SELECT count(*) FROM rematched", "1");
+    setRetention("rematched", 400);
+    cluster.executeSql("ALTER TABLE rematched ADD cell_id text");
+    runCommand("rematched", arguments);
+    assertThat(cluster.queryRows("SELECT DISTINCT cellid FROM rematched")).containsExactly("1");
   }
 
   @Test

@@ -106,7 +106,7 @@ public final class LoadTargets {
   }
 
   /** Call after a rollback, which may have undone the DDL that gave a name its meaning. */
-  public void releaseEndedLoads() {
-    tables.values().removeIf(table -> !hasPendingLoad.test(table.id()));
+  public void releaseEndedLoads(Predicate<Long> hasAddedRows) {
+    tables.values().removeIf(table -> !hasAddedRows.test(table.id()));
   }
 }

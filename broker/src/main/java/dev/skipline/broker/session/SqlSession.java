@@ -105,8 +105,9 @@ final class SqlSession implements Session {
       if (LOAD_KEYWORD.matcher(sql).find()) {
         transaction.recordLoadAttempt();
       }
-      // Drivers expect only a syntax error to prevent the SAVEPOINT at the start of a request.
-      if (failure.getState() != SqlState.SYNTAX_ERROR && SAVEPOINT_KEYWORD.matcher(sql).find()) {
+      // Drivers expect only a syntax error to prevent a SAVEPOINT. The protocol runs a leading one.
+      if (failure.getState() != SqlState.SYNTAX_ERROR
+          && SAVEPOINT_KEYWORD.matcher(sql.substring(ParsedStatement.findSavepointPrefixLength(sql))).find()) {
         transaction.recordSavepointFailure();
       }
       throw failure;

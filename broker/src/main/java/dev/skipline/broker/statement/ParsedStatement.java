@@ -1,5 +1,7 @@
 package dev.skipline.broker.statement;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import dev.skipline.sql.SqlLimits;
 import dev.skipline.sql.SqlStatement;
 
@@ -13,6 +15,16 @@ public record ParsedStatement(
     String text, SqlStatement statement, int parameterCount, boolean hasRepeatedParameter) {
   /** The tokens and nodes that one space or punctuation mark stands for. */
   private static final int BYTES_PER_SEPARATOR = 200;
+
+  /** The savepoint statements that a driver puts before its user's statement. */
+  private static final Pattern SAVEPOINT_PREFIX =
+      Pattern.compile("(?i)(?:\\s*+(?:SAVEPOINT|RELEASE(?: SAVEPOINT)?) \\w++\\s*+;){0,4}");
+
+  /** Returns the length of the SAVEPOINT and RELEASE statements at the start of {@code sql}. */
+  public static int findSavepointPrefixLength(String sql) {
+    Matcher prefix = SAVEPOINT_PREFIX.matcher(sql);
+    return prefix.lookingAt() ? prefix.end() : 0;
+  }
 
   /** Whether it is a load, which uses up the session's load settings. */
   public boolean addsRows() {

@@ -279,6 +279,7 @@ public final class Transaction {
         Long.MAX_VALUE,
         () ->
             tableIds.forEach(id -> database.changeSchema(new SchemaChange.DropTable(id), context)));
+    loadTargets.releaseEndedLoads(id -> !tableIds.contains(id));
   }
 
   /** Lets the next snapshot include the pending definition. */
@@ -578,7 +579,7 @@ public final class Transaction {
   private void discardChanges(PendingChanges.Mark mark) {
     insertTargets.clear();
     List<LoadSettings> attempts = new ArrayList<>(changes.rollBackChanges(mark));
-    loadTargets.releaseEndedLoads();
+    loadTargets.releaseEndedLoads(changes::hasAddedRows);
     List<LoadSettings> kept = changes.listLoadSettings();
     if (attemptedLoad != null) {
       // A kept load continues after the failure of a statement with its settings.

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.formats.FieldLayout;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -90,7 +91,12 @@ record LoadContent(
     long addedCount =
         schema.columns().stream().filter(column -> column.id() > lastColumnId).count();
     String mappingDigest = computeMappingDigest();
-    if (mappingDigest == null || lastColumnId + addedCount == schema.lastColumnId()) {
+    // An added column takes a field from another only if a header can match both names.
+    boolean keepsFields =
+        lastColumnId + addedCount == schema.lastColumnId()
+            && (addedCount == 0
+                || schema.columns().stream().map(column -> FieldLayout.normalizeName(column.name())).distinct().count() == schema.columns().size());
+    if (mappingDigest == null || keepsFields) {
       return;
     }
     LoadedFiles loadedFiles = original.files();

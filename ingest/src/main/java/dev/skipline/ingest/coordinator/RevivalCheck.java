@@ -59,7 +59,7 @@ final class RevivalCheck {
       }
       if (original.removed() || !load.matchesDigest(original.digest())) {
         checkRemovedContent(table.schema(), original);
-      } else if (original.isReloadedBy(load)) {
+      } else {
         content.checkSameColumns(table.schema(), original);
       }
     }

@@ -348,6 +348,26 @@ class NameResolutionTest {
   }
 
   @Test
+  void rollbackToASavepointKeepsTheNamesOfEarlierLoads() throws Exception {
+    executeSql(admin, "CREATE TABLE plain (id int)");
+    try (Connection session = cluster.connect()) {
+      executeSql(session, "BEGIN; SET search_path = vault; INSERT INTO plain VALUES (1)");
+      executeSql(admin, "ALTER TABLE plain RENAME TO first; CREATE TABLE plain (id int)");
+      executeSql(session, "SAVEPOINT s; ROLLBACK TO s; INSERT INTO plain VALUES (2); COMMIT");
+    }
+    assertThat(queryRows(admin, "TABLE first")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void discardReleasesTheNameOfATemporaryTable() throws Exception {
+    try (Connection session = cluster.connect()) {
+      String load = "CREATE TEMP TABLE scratch (id int); INSERT INTO scratch VALUES ";
+      executeSql(session, load + "(1); DISCARD TEMP; " + load + "(2)");
+      assertThat(queryRows(session, "TABLE scratch")).containsExactly("2");
+    }
+  }
+
+  @Test
   void transactionFollowsItsOwnSwap() throws Exception {
     executeSql(
         admin,

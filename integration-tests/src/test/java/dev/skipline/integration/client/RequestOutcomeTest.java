@@ -127,11 +127,22 @@ class RequestOutcomeTest {
   void savepointInUnparsedRequestFailsTheTransaction() throws Exception {
     try (WireClient client = WireClient.logIn(cluster)) {
       client.runQuery("BEGIN; SAVEPOINT s; INSERT INTO outcome_rows VALUES (1)");
-      assertThat(client.runQuery("SAVEPOINT s; UPDATE outcome_rows SET id = 2"))
+      assertThat(client.runQuery("SELECT 1; SAVEPOINT s; UPDATE outcome_rows SET id = 2"))
           .isEqualTo("E:0A000 Z:E");
       assertThat(client.runQuery("ROLLBACK TO s")).isEqualTo("E:25P02 Z:E");
       assertThat(client.runQuery("ROLLBACK")).isEqualTo("C:ROLLBACK Z:I");
     }
+  }
+
+  @Test
+  void leadingSavepointRunsBeforeAnUnsupportedStatement() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("BEGIN; SAVEPOINT s; INSERT INTO outcome_rows VALUES (1)");
+      assertThat(client.runQuery("RELEASE s;SAVEPOINT s;UPDATE outcome_rows SET id = 2"))
+          .isEqualTo("C:RELEASE C:SAVEPOINT E:0A000 Z:E");
+      assertThat(client.runQuery("ROLLBACK TO s; COMMIT")).isEqualTo("C:ROLLBACK C:COMMIT Z:I");
+    }
+    assertThat(cluster.queryRows("SELECT id FROM outcome_rows")).containsExactly("1");
   }
 
   @Test

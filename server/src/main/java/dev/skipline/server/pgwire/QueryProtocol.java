@@ -158,13 +158,22 @@ final class QueryProtocol implements AutoCloseable {
         }
         default ->
             session.parseStatements(type == 'Q' ? firstField : body.readString()).stream()
-                .anyMatch(ParsedStatement::addsRows);
+                .anyMatch(this::addsRows);
       };
     } catch (SqlException _) {
       return true;
     } finally {
       endMessage();
     }
+  }
+
+  /** An EXECUTE of an unknown name counts, since its request may prepare it. */
+  private boolean addsRows(ParsedStatement parsed) {
+    if (parsed.statement() instanceof SqlStatement.ExecutePrepared(String name, _)) {
+      PreparedStatement prepared = statements.find(name);
+      return prepared == null || prepared.addsRows();
+    }
+    return parsed.addsRows();
   }
 
   /** Attributes the errors of the current message to {@code statement}. */
@@ -177,7 +186,7 @@ final class QueryProtocol implements AutoCloseable {
   private List<ParsedStatement> parseStatements(String sql) {
     mayAddRows = false;
     List<ParsedStatement> parsed = session.parseStatements(sql);
-    mayAddRows = parsed.stream().anyMatch(ParsedStatement::addsRows);
+    mayAddRows = parsed.stream().anyMatch(this::addsRows);
     return parsed;
   }
 
@@ -252,8 +261,22 @@ final class QueryProtocol implements AutoCloseable {
     currentSql = sql;
     statements.remove("");
     portals.remove("");
-    List<ParsedStatement> parsed = parseStatements(sql);
-    int lastLoadIndex = Lists.transform(parsed, ParsedStatement::addsRows).lastIndexOf(true);
+    List<ParsedStatement> parsed;
+    try {
+      parsed = parseStatements(sql);
+    } catch (SqlException failure) {
+      // PostgreSQL raises any other error only after the statements before it, and drivers rely on that.
+      int prefixLength = ParsedStatement.findSavepointPrefixLength(sql);
+      if (failure.getState() != SqlState.SYNTAX_ERROR && prefixLength > 0) {
+        for (ParsedStatement savepoint : session.parseStatements(sql.substring(0, prefixLength))) {
+          try (Portal portal = createSimplePortal(sql, savepoint)) {
+            completeCommand(portal, requireNonNull(portal.execute(reader, writer, Long.MAX_VALUE, false)));
+          }
+        }
+      }
+      throw failure;
+    }
+    int lastLoadIndex = Lists.transform(parsed, this::addsRows).lastIndexOf(true);
     if (parsed.isEmpty()) {
       session.commitImplicitTransaction();
       writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
@@ -278,8 +301,7 @@ final class QueryProtocol implements AutoCloseable {
   /** PREPARE and EXECUTE share their statements with Parse and Bind messages. pg_dump uses them. */
   private Portal createSimplePortal(String sql, ParsedStatement parsed) {
     if (parsed.statement() instanceof SqlStatement.ExecutePrepared(String name, var values)) {
-      PreparedStatement prepared = statements.find(name);
-      mayAddRows |= prepared != null && prepared.addsRows();
+      mayAddRows |= addsRows(parsed);
       session.checkTransactionAccepts(parsed);
       PreparedStatement statement = statements.get(name);
       if (statement.loadParsed(session) == null) {
