@@ -1,12 +1,16 @@
 // A library for LD_PRELOAD: fsync and fdatasync fail with EIO while $SYNC_FAULT_FILE exists,
 // and block while $SYNC_STALL_FILE exists, as does opening a Parquet or spill file. If that file
-// is not empty, writes to standard error block too.
+// is not empty, writes to standard error block too. Opening a stored file for reading blocks while
+// $READ_STALL_FILE exists, and makes that file non-empty. While $FREE_SPACE_FILE exists, its size
+// is the free space that statvfs reports.
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <linux/fcntl.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -42,5 +46,20 @@ int open64(const char *path, int flags, int mode) {
   if (strstr(path, ".parquet") != NULL || strstr(path, ".spill") != NULL) {
     wait_during_stall();
   }
+  if (strstr(path, "/files/") != NULL && (flags & O_ACCMODE) == O_RDONLY) {
+    while (truncate(getenv("READ_STALL_FILE"), 1) == 0) {
+      usleep(10000);
+    }
+  }
   return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
+int statvfs64(const char *path, struct statvfs64 *result) {
+  int (*call_original)(const char *, struct statvfs64 *) = dlsym(RTLD_NEXT, "statvfs64");
+  int return_value = call_original(path, result);
+  struct stat status;
+  if (return_value == 0 && stat(getenv("FREE_SPACE_FILE"), &status) == 0) {
+    result->f_bfree = result->f_bavail = status.st_size / result->f_frsize;
+  }
+  return return_value;
 }

@@ -1,7 +1,33 @@
 package dev.skipline.integration;
 
+import static dev.skipline.integration.KnownIssues.copyText;
+import static dev.skipline.integration.KnownIssues.findSqlState;
+import static dev.skipline.integration.KnownIssues.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.skipline.backup.store.ObjectStore;
+import dev.skipline.backup.store.StoreLocation;
+import dev.skipline.backup.store.StoreSource;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogEntry;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
+import dev.skipline.core.schema.Projection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,6 +59,224 @@ class KnownIssueTest {
     cluster.copyCsv("gains", "0.5\n1.5\n".repeat(25_000));
     String countProjections = listProjections("SELECT gain, count(*) FROM gains GROUP BY 1");
     assertThat(listProjections("SELECT sum(gain) FROM gains")).isEqualTo(countProjections);
+  }
+
+  @Test
+  @ExpectedFailure("V31")
+  void violatedInvariantIsNotReportedAsConflict() throws Exception {
+    cluster.executeSql("CREATE TABLE invariants AS SELECT 1 AS id");
+    CatalogState state = KnownIssues.readCatalogState(cluster);
+    Table table = state.tables().get("invariants");
+    state =
+        state.applyEntry(
+            new CatalogEntry("begin", 0, new CatalogCommand.BeginWrite(table.schema().id())));
+    long writeId = state.findResult("begin").getValueOrThrow();
+    // No retry can make a write own the files of another.
+    List<Part> foreignParts = table.getParts(Projection.BASE_ID).streamParts().toList();
+    Commit commit =
+        Commit.of(writeId, table.schema(), List.of(), foreignParts).withLoad("foreign", "");
+    var result = state.applyEntry(new CatalogEntry("commit", 0, commit)).findResult("commit");
+    SqlException failure = catchThrowableOfType(SqlException.class, result::getValueOrThrow);
+    runSetup(() -> assertThat(failure).hasMessageContaining("does not belong to write"));
+    assertThat(failure.getState()).isNotEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  @ExpectedFailure("V34")
+  void uploadHasTheChecksumThatObjectLockRequires() throws Exception {
+    List<String> headerNames = new CopyOnWriteArrayList<>();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            headerNames.addAll(exchange.getRequestHeaders().keySet());
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(200, -1);
+          }
+        });
+    server.start();
+    String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+    var access = new StoreLocation.S3Access(endpoint, "us-east-1", "key", "secret", null);
+    try (ObjectStore store = StoreSource.of(new StoreLocation("s3://bucket", access)).openStore()) {
+      store.writeObject("object", new byte[1]);
+    } finally {
+      server.stop(0);
+    }
+    assertThat(headerNames)
+        .anyMatch(name -> name.matches("(?i)content-md5|x-amz-trailer|x-amz-checksum-.*"));
+  }
+
+  @Test
+  @ExpectedFailure("V40")
+  void loadCommitsAfterTheReplicaCountIsRaised() throws Exception {
+    StorageFaults faults = new StorageFaults(cluster);
+    cluster.executeSql("CREATE TABLE replicated (id integer)");
+    try (Connection connection = cluster.connect()) {
+      runSetup(() -> faults.runAdmin("set-replicas", "2"));
+      try {
+        TestCluster.executeSql(connection, "BEGIN");
+        TestCluster.copyCsv(connection, "replicated", "1\n");
+      } finally {
+        runSetup(() -> faults.runAdmin("set-replicas", "3"));
+      }
+      KnownIssues.assertNotRefused(connection, "COMMIT", "40001");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("V41")
+  void overwrittenRowsAreCountedOnTheLoadThatLostThem() throws Exception {
+    cluster.executeSql("CREATE TABLE readings (day date) WITH (time_column = 'day')");
+    new StorageFaults(cluster).loadRows("readings", "first", "2027-01-01\n2027-01-02\n");
+    try (Connection connection = cluster.connect()) {
+      copyText(
+          connection,
+          "COPY readings FROM STDIN (REPLACE_START '2027-01-02', REPLACE_END '2027-01-03')",
+          "2027-01-02\n");
+    }
+    assertThat(
+            cluster.queryRows(
+                "SELECT overwritten_row_count FROM system.loads WHERE table_name = 'readings' AND load_id = 'first'"))
+        .containsExactly("1");
+  }
+
+  @Test
+  @ExpectedFailure("V42")
+  void numericLiteralDoesNotLimitThePrecisionOfItsColumn() throws Exception {
+    cluster.executeSql("CREATE TABLE fees AS SELECT 0.5 AS amount");
+    assertNotRefused("INSERT INTO fees VALUES (12.5)", "22003");
+  }
+
+  @Test
+  @ExpectedFailure("V42")
+  void insertAssignsTimestampToTimeColumn() throws Exception {
+    cluster.executeSql("CREATE TABLE alarms (alarm_time time)");
+    assertNotRefused("INSERT INTO alarms SELECT timestamp '2027-01-01 06:30'", "42804");
+  }
+
+  @Test
+  @ExpectedFailure("V42")
+  void arrayCastGivesItsTypeToTheItems() throws Exception {
+    assertNotRefused("SELECT ARRAY[3, '0.25']::numeric[]", "22P02");
+  }
+
+  @Test
+  @ExpectedFailure("V42")
+  void columnMayBeQualifiedWithItsDatabase() throws Exception {
+    cluster.executeSql("CREATE TABLE qualified (id integer)");
+    assertNotRefused("SELECT skipline.public.qualified.id FROM qualified", "42P01");
+  }
+
+  @Test
+  @ExpectedFailure("V43")
+  void pgDumpWritesTheCustomFormat(@TempDir Path directory) throws Exception {
+    CommandResult dump =
+        CommandResult.run(
+            "pg_dump",
+            "--format=custom",
+            "--schema-only",
+            "--file=" + directory.resolve("dump"),
+            cluster.getUrl());
+    assertThat(dump.exitStatus()).as(dump.errors()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("V43")
+  void definitionOfViewOnTwoTablesWithOneNameIsValidAfterRename() throws Exception {
+    cluster.executeSql(
+        """
+        CREATE SCHEMA north; CREATE TABLE north.sites (height integer);
+        CREATE SCHEMA south; CREATE TABLE south.sites (width integer);
+        CREATE VIEW site_pairs AS SELECT height, width FROM north.sites, south.sites
+        WHERE north.sites.height = south.sites.width
+        """);
+    cluster.executeSql("ALTER TABLE north.sites RENAME COLUMN height TO altitude");
+    assertNotRefused(
+        cluster.queryRows("SELECT pg_get_viewdef('site_pairs'::regclass)").getFirst(), "42712");
+  }
+
+  @Test
+  @ExpectedFailure("V46")
+  void userNeedsNoPassword() throws Exception {
+    assertNotRefused("CREATE USER without_password", "42601");
+  }
+
+  @Test
+  @ExpectedFailure("V46")
+  void indexGetsDefaultNameOnTableWithLongNonAsciiName() throws Exception {
+    String table = "é".repeat(31);
+    cluster.executeSql("CREATE TABLE " + table + " (id integer)");
+    assertNotRefused("CREATE INDEX ON " + table + " (id)", "XX000");
+  }
+
+  @Test
+  @ExpectedFailure("V46")
+  void loadCommandNeedsOnlyTheColumnPrivileges(@TempDir Path directory) throws Exception {
+    cluster.executeSql(
+        """
+        CREATE TABLE granted (id integer, note text);
+        CREATE USER loader PASSWORD 'secret';
+        GRANT INSERT (id, note) ON granted TO loader
+        """);
+    Path file = Files.writeString(directory.resolve("rows.csv"), "id,note\n1,a\n");
+    String url = cluster.getUrl().replaceFirst("//[^@]*@", "//loader:secret@");
+    CommandResult load =
+        CommandResult.runSkipline("load", "--url=" + url, "granted", file.toString());
+    assertThat(load.exitStatus()).as(load.errors()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("K30")
+  void nullSafeCorrelatedExistsTakesLinearTime() throws Exception {
+    // A nested loop makes 10^11 comparisons, and a hash join under a million.
+    assertNotRefused(
+        """
+        SET statement_timeout = '3s';
+        SELECT count(*) FROM generate_series(1, 400000) AS a(k)
+        WHERE EXISTS (SELECT FROM generate_series(-400000, 0) AS b(k) WHERE b.k IS NOT DISTINCT FROM a.k)
+        """,
+        "57014");
+  }
+
+  @Test
+  @ExpectedFailure("N413")
+  void retryOfOneShardOfDroppedLoadIsRefused() throws Exception {
+    cluster.executeSql("CREATE TABLE sharded (id integer)");
+    try (Connection first = cluster.connect();
+        Connection second = cluster.connect();
+        var executor = Executors.newSingleThreadExecutor()) {
+      copyShard(first, 0);
+      copyShard(second, 1);
+      var firstCommit =
+          executor.submit(() -> {
+            Shards.commitShard(first, "sharded");
+            return null;
+          });
+      Shards.commitShard(second, "sharded");
+      firstCommit.get();
+      cluster.executeSql("ALTER TABLE sharded DROP LOAD 'shards'");
+
+      assertThat(
+              findSqlState(() -> {
+                copyShard(second, 1);
+                TestCluster.executeSql(second, "SET statement_timeout = '3s'");
+                Shards.commitShard(second, "sharded");
+              }))
+          .isEqualTo("23505");
+    }
+  }
+
+  private static void copyShard(Connection connection, int index) throws Exception {
+    TestCluster.executeSql(connection, "BEGIN; SET skipline.load_id = 'shards'");
+    copyText(connection, "COPY sharded FROM STDIN (SHARD '" + index + "/2')", index + "\n");
+  }
+
+  private static void assertNotRefused(String sql, String bugState) throws Exception {
+    try (Connection connection = cluster.connect()) {
+      KnownIssues.assertNotRefused(connection, sql, bugState);
+    }
   }
 
   private static String listProjections(String sql) throws Exception {

@@ -23,11 +23,15 @@ import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Restarts every node, one at a time, with a build whose messages differ. */
+@Execution(ExecutionMode.SAME_THREAD)
 class RollingUpgradeTest {
   private static final Path RPC_SOURCES = Path.of("../rpc/src/main/java/dev/skipline/rpc");
   private static final int NEXT_VERSION = ProtocolVersion.LATEST + 1;
+  private static final String CLASS_PATH_PROPERTY = "skipline.nodeClassPath";
 
   @TempDir Path nextBuild;
   private TestCluster cluster;
@@ -62,6 +66,38 @@ class RollingUpgradeTest {
           "the previous build is refused",
           () -> new StorageFaults(cluster).readLog("storage-1").contains("upgrade the older one"));
     }
+  }
+
+  @Test
+  @ExpectedFailure("V35")
+  void emptyCatalogOfTheNextBuildRecognizesOldStorageNodes() throws Exception {
+    KnownIssues.runSetup(this::compileNextBuild);
+    try (TestCluster started = TestCluster.startWithSingleMember(1, 1)) {
+      started.executeSql("CREATE TABLE kept AS SELECT 1 AS id");
+      started.killAllNodes();
+      TestCluster.deleteRecursively(started.getDataDirectory("catalog-1"));
+      System.setProperty(CLASS_PATH_PROPERTY, getNextClassPath());
+      try {
+        started.startNodes("catalog-1");
+      } finally {
+        System.setProperty(CLASS_PATH_PROPERTY, PackedClassPath.VALUE);
+      }
+      new CatalogFaults(started).launchNodes("storage-1");
+
+      StorageFaults faults = new StorageFaults(started);
+      String refusal = "upgrade the older one";
+      KnownIssues.runSetup(() ->
+          StorageFaults.waitUntil(
+              "the storage node has called the catalog",
+              () ->
+                  faults.readLog("storage-1").contains(refusal)
+                      || faults.readLog("catalog-1").contains("an earlier cluster's data")));
+      assertThat(faults.readLog("storage-1").lines()).noneMatch(line -> line.contains(refusal));
+    }
+  }
+
+  private String getNextClassPath() {
+    return nextBuild + File.pathSeparator + PackedClassPath.VALUE;
   }
 
   /** The next build renames a field of every task's header, and adds a hint to it. */
@@ -104,7 +140,7 @@ class RollingUpgradeTest {
   private CommandResult runNextBuild(String... arguments) throws Exception {
     ProcessBuilder builder = CommandResult.buildSkiplineCommand(arguments);
     List<String> command = builder.command();
-    command.set(command.indexOf("-cp") + 1, nextBuild + File.pathSeparator + PackedClassPath.VALUE);
+    command.set(command.indexOf("-cp") + 1, getNextClassPath());
     Collections.addAll(command, "--data-directory=" + cluster.getLocalCluster().getDirectory());
     return CommandResult.run(builder, "");
   }

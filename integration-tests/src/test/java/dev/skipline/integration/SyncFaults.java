@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Makes {@code fsync} fail with EIO, or block, in chosen nodes of a cluster. */
+/** Makes {@code fsync} fail with EIO or block, reads block, or disks appear full, in chosen nodes. */
 record SyncFaults(TestCluster cluster) {
   /**
    * Restarts the running nodes with {@code sync-fault.c} preloaded, waits until they are ready, and
@@ -38,6 +39,8 @@ record SyncFaults(TestCluster cluster) {
       builder.environment().put("LD_PRELOAD", library.toString());
       builder.environment().put("SYNC_FAULT_FILE", getFaultFile().toString());
       builder.environment().put("SYNC_STALL_FILE", getStallFile(nodeId).toString());
+      builder.environment().put("READ_STALL_FILE", getReadStallFile(nodeId).toString());
+      builder.environment().put("FREE_SPACE_FILE", getFreeSpaceFile().toString());
       Process process = builder.start();
       processes.put(nodeId, process);
       Files.writeString(local.getDirectory().resolve("run", nodeId + ".pid"), process.pid() + "\n");
@@ -65,6 +68,32 @@ record SyncFaults(TestCluster cluster) {
 
   void endStall(String nodeId) throws IOException {
     Files.delete(getStallFile(nodeId));
+  }
+
+  /** Blocks the node's reads of stored files until the result is closed. */
+  AutoCloseable stallReads(String nodeId) throws IOException {
+    Path file = Files.createFile(getReadStallFile(nodeId));
+    return () -> Files.delete(file);
+  }
+
+  boolean hasBlockedRead(String nodeId) throws IOException {
+    return Files.size(getReadStallFile(nodeId)) > 0;
+  }
+
+  /** Makes the nodes see {@code byteCount} of free space until the result is closed. */
+  AutoCloseable setFreeSpace(long byteCount) throws IOException {
+    try (var file = new RandomAccessFile(getFreeSpaceFile().toFile(), "rw")) {
+      file.setLength(byteCount);
+    }
+    return () -> Files.delete(getFreeSpaceFile());
+  }
+
+  private Path getReadStallFile(String nodeId) {
+    return cluster.getLocalCluster().getDirectory().resolve("read-stall-" + nodeId);
+  }
+
+  private Path getFreeSpaceFile() {
+    return cluster.getLocalCluster().getDirectory().resolve("free-space");
   }
 
   private Path getStallFile(String nodeId) {

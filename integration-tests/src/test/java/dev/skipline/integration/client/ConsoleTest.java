@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.skipline.integration.CommandResult;
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.File;
 import java.io.IOException;
@@ -196,6 +197,16 @@ class ConsoleTest {
     findElement("#sql textarea").sendKeys(Keys.ENTER);
     assertThat(browser.executeScript("return ace.edit('sql').getValue()"))
         .isEqualTo("SELECT count(*) FROM numbers AS buck\n");
+  }
+
+  @Test
+  @ExpectedFailure("V45")
+  void reportsTheStatusOfAProxyErrorPage() {
+    browser.executeScript(
+        "window.fetch = async () => new Response('<html>Bad Gateway</html>', { status: 502 })");
+    runQuery("SELECT 1");
+    await().atMost(TIMEOUT).until(() -> !findElement("#query-error").getText().isEmpty());
+    assertThat(findElement("#query-error").getText()).contains("502");
   }
 
   @Test

@@ -1,0 +1,217 @@
+package dev.skipline.integration;
+
+import static dev.skipline.integration.KnownIssues.findSqlState;
+import static dev.skipline.integration.KnownIssues.runSetup;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import dev.skipline.catalog.state.StorageNodeInfo;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import org.awaitility.core.ConditionTimeoutException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * Reproduces open bugs that need a fault. The final assertion of each test states the correct
+ * behavior. Only storage-1 and storage-2 have {@link SyncFaults}.
+ */
+@Execution(ExecutionMode.SAME_THREAD)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class KnownFaultTest {
+  private static TestCluster cluster;
+  private static StorageFaults faults;
+  private static SyncFaults diskFaults;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.startWithSingleMember(3, 1);
+    faults = new StorageFaults(cluster);
+    diskFaults = new SyncFaults(cluster);
+    diskFaults.restartWithLibrary("storage-1", "storage-2");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void waitUntilHealthy() throws Exception {
+    waitUntilNodeCount("state = 'up'", 3);
+    faults.waitUntilHealed();
+  }
+
+  /** Runs first, so that no other write has a directory. */
+  @Test
+  @Order(1)
+  @ExpectedFailure("V30")
+  void directoryOfAbortedLoadIsDeletedAfterTransientFailure() throws Exception {
+    cluster.executeSql("CREATE TABLE aborted (id integer)");
+    Path writeDirectory;
+    Path conflictingDirectory;
+    try (Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "BEGIN; SET skipline.load_id = 'aborted'");
+      KnownIssues.copyText(connection, "COPY aborted FROM STDIN (SHARD '0/2')", "1\n");
+      writeDirectory = listWriteDirectories().getFirst();
+      // The node renames the directory before it deletes it, and that fails for this target.
+      conflictingDirectory = Path.of(writeDirectory + "-closed");
+      Files.createDirectories(conflictingDirectory.resolve("entry"));
+      TestCluster.executeSql(connection, "ROLLBACK");
+    }
+    String nodeId = writeDirectory.getParent().getParent().getFileName().toString();
+    waitUntil(() -> faults.readLog(nodeId).contains("Cannot delete " + writeDirectory));
+    TestCluster.deleteRecursively(conflictingDirectory);
+
+    // Every later erasure waits for this directory.
+    assertThat(holdsWithin(Duration.ofSeconds(5), () -> !Files.exists(writeDirectory)))
+        .as("%s is deleted", writeDirectory)
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("V33")
+  void repairCopiesReplacedFileOfOpenSnapshot() throws Exception {
+    cluster.executeSql("CREATE TABLE replaced AS SELECT generate_series(1, 100) AS id");
+    String segmentSql = "SELECT segment_id FROM system.segments WHERE table_name = 'replaced'";
+    String fileId = cluster.queryRows(segmentSql).getFirst();
+    try (Connection reader = cluster.connect()) {
+      TestCluster.executeSql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      TestCluster.executeSql(reader, "SELECT count(*) FROM replaced");
+      cluster.executeSql("DELETE FROM replaced WHERE id = 1 WITH PURGE");
+      waitUntil(() -> !cluster.queryRows(segmentSql).contains(fileId));
+
+      faults.restartWithEmptyDisks("storage-3");
+      runSetup(() -> faults.runAdmin("accept-disks"));
+      runSetup(this::waitUntilHealthy);
+      assertThat(faults.listHolders(fileId)).hasSize(3);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("V36")
+  void deleteReportsFullDisks() throws Exception {
+    cluster.executeSql("CREATE TABLE full_disks AS SELECT generate_series(1, 100) AS id");
+    try (var _ = diskFaults.setFreeSpace(8 << 20)) {
+      waitUntilNodeCount("state = 'disk_full'", 2);
+      assertThat(findSqlState(() -> cluster.executeSql("DELETE FROM full_disks WHERE id = 1")))
+          .isEqualTo("53100");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("L5")
+  void nodesOnOneDiskDoNotEachCountItsFreeSpace() throws Exception {
+    long freeBytes = 128 << 20;
+    try (var _ = diskFaults.setFreeSpace(freeBytes)) {
+      // The budget of learned data is computed from the sum of the capacities.
+      waitUntil(() -> listCapacities(freeBytes / 4, freeBytes).size() == 2);
+      assertThat(listCapacities(0, freeBytes).stream().mapToLong(bytes -> bytes).sum())
+          .isLessThanOrEqualTo(freeBytes);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N405")
+  void nodeWhoseReadsHangIsNotReady() throws Exception {
+    cluster.executeSql(
+        "CREATE TABLE hung_reads WITH (time_column = 'day') AS SELECT date '2026-01-01' + n AS day, n FROM generate_series(1, 40) AS n");
+    try (var executor = Executors.newSingleThreadExecutor();
+        var _ = diskFaults.stallReads("storage-1")) {
+      var _ =
+          executor.submit(() -> {
+            // A build reads from a random subset of the nodes.
+            while (!diskFaults.hasBlockedRead("storage-1")) {
+              cluster.executeSql("CREATE INDEX by_n ON hung_reads (n)");
+              cluster.executeSql("DROP INDEX by_n");
+            }
+            return null;
+          });
+      waitUntil(() -> diskFaults.hasBlockedRead("storage-1"));
+      // A slow fsync on a busy machine also fails the check, but its message names a write.
+      Callable<Boolean> reportsHungReads =
+          () -> fetchReadiness("storage-1").matches("(?s).*hangs(?!: writing).*");
+      assertThat(holdsWithin(Duration.ofSeconds(14), reportsHungReads))
+          .as("the readiness check reports the reads")
+          .isTrue();
+    }
+  }
+
+  /** Runs last, because it removes a node. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @ExpectedFailure("V32")
+  void temporaryTableIsIndexedAfterDrainOfDeadNode() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "CREATE TEMPORARY TABLE scratch AS SELECT 1 AS id");
+      runSetup(() -> faults.runAdmin("set-replicas", "2"));
+      cluster.killNodes("storage-3");
+      waitUntilNodeCount("state = 'down'", 1);
+      runSetup(() -> faults.runAdmin("drain", faults.readStorageNodeId("storage-3")));
+      waitUntil(() -> KnownIssues.readCatalogState(cluster).nodes().size() == 2);
+      KnownIssues.assertNotRefused(connection, "CREATE INDEX ON scratch (id)", "42704");
+    }
+  }
+
+  private static List<Path> listWriteDirectories() throws IOException {
+    List<Path> directories = new ArrayList<>();
+    for (String nodeId : faults.listNodes()) {
+      directories.addAll(MoreFiles.listFiles(cluster.getDataDirectory(nodeId).resolve("temporary")));
+    }
+    directories.removeIf(path -> !path.getFileName().toString().startsWith("write-"));
+    return directories;
+  }
+
+  private static List<Long> listCapacities(long minBytes, long maxBytes) throws IOException {
+    return KnownIssues.readCatalogState(cluster).nodes().values().stream()
+        .map(StorageNodeInfo::capacityBytes)
+        .filter(bytes -> bytes >= minBytes && bytes <= maxBytes)
+        .toList();
+  }
+
+  private static String fetchReadiness(String nodeId) throws Exception {
+    int port = cluster.getLocalCluster().getNode(nodeId).httpPort();
+    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/health/ready"));
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
+    }
+  }
+
+  private static void waitUntilNodeCount(String condition, int expectedCount) {
+    String sql = "SELECT id FROM system.nodes WHERE role = 'storage' AND " + condition;
+    waitUntil(() -> cluster.queryRows(sql).size() == expectedCount);
+  }
+
+  /** Its timeout is not an AssertionError, and so fails the test. */
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(2)).until(condition);
+  }
+
+  private static boolean holdsWithin(Duration timeout, Callable<Boolean> condition) {
+    try {
+      await().atMost(timeout).pollInterval(Duration.ofMillis(500)).until(condition);
+      return true;
+    } catch (ConditionTimeoutException _) {
+      return false;
+    }
+  }
+}
