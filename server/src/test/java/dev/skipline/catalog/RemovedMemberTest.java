@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -102,7 +106,7 @@ class RemovedMemberTest {
         .hasMessageContaining("--catalog lists only this member");
   }
 
-  /** An expected failure: see journal/bugs/K1-no-witness.md. */
+  /** An expected failure: see journal/bugs/K1-member-list.md. */
   @Test
   void singleMemberWhoseOptionIsRolledBackTooServesItsOldState() throws Exception {
     cluster = new InProcessCluster(directory, 1, 3);
@@ -113,7 +117,7 @@ class RemovedMemberTest {
     assertKnownLoss();
   }
 
-  /** An expected failure: see journal/bugs/K1-no-witness.md. */
+  /** An expected failure: see journal/bugs/K1-member-list.md. */
   @Test
   void oldDisksOfAllFormerMembersServeTheirOldState() throws Exception {
     cluster = new InProcessCluster(directory, 3);
@@ -171,6 +175,60 @@ class RemovedMemberTest {
     cluster.startNodes(REPLACEMENT);
     assertThat(directory.resolve(REPLACEMENT).resolve("raft-superseded")).doesNotExist();
     assertKnownLoss();
+  }
+
+  /** The old disks are from a time when their storage nodes were the only holders. */
+  @Test
+  void formerMembersRefuseToServeAmongMoreThanThreeStorageNodes() throws Exception {
+    cluster = new InProcessCluster(directory, 5);
+    String[] otherNodes = {"storage-3", "storage-4", "storage-5"};
+    cluster.stopNodes(otherNodes);
+    waitUntil(
+        "two holders remain",
+        () -> readState(TIMEOUT).recovery().holderSets().equals(List.of(List.of(1, 2))));
+    String[] rolledBack = {KEPT, EMPTIED, REMOVED, "storage-1", "storage-2"};
+    cluster.stopNodes(rolledBack);
+    for (String name : rolledBack) {
+      cluster.copyDisk(name, name + "-copy");
+    }
+    CompletableFuture.allOf(cluster.launchNodes(rolledBack), cluster.launchNodes(otherNodes))
+        .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+    // The members change while the zone of REMOVED is down.
+    cluster.stopNodes(REMOVED, "storage-3");
+    setOption(KEPT, EMPTIED, REPLACEMENT);
+    cluster.startNodes(REPLACEMENT);
+    setMembers(KEPT, EMPTIED, REPLACEMENT);
+    cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
+    long position = readState(TIMEOUT).position();
+    waitUntil("storage-5 has the table", () -> hasMarker("storage-5", position));
+    cluster.stopNodes(
+        KEPT, EMPTIED, REPLACEMENT, "storage-1", "storage-2", "storage-4", "storage-5");
+    for (String name : rolledBack) {
+      cluster.copyDisk(name + "-copy", name);
+    }
+
+    setOption(KEPT, EMPTIED, REMOVED);
+    var _ = cluster.launchNodes(rolledBack);
+    waitUntilRefusal("needs answers from 3 storage nodes");
+    // A node without markers, like one that is no holder, still knows the members.
+    cluster.wipeDisk("storage-4/markers");
+    var _ = cluster.launchNodes("storage-4");
+    waitUntilRefusal(cluster.getAddress(REPLACEMENT).toString());
+
+    var _ = cluster.launchNodes("storage-3", "storage-5");
+    waitUntil("the catalog serves", () -> catchThrowable(() -> readState(REFUSAL_TIMEOUT)) == null);
+    assertThat(readTableNames(TIMEOUT)).containsExactly("acknowledged");
+  }
+
+  /** Returns whether a marker of the node leads to {@code position} or beyond. */
+  private boolean hasMarker(String node, long position) throws IOException {
+    return MoreFiles.listFiles(directory.resolve(node).resolve("markers")).stream()
+        .map(path -> Splitter.on('_').splitToList(path.getFileName().toString()))
+        .anyMatch(fields ->
+            fields.size() == 5
+                && !fields.getLast().endsWith(".tmp")
+                && Long.parseLong(fields.get(2)) >= position);
   }
 
   /** Leaves all nodes stopped. Only the replacement and storage-3 then have the table. */
@@ -243,12 +301,14 @@ class RemovedMemberTest {
   }
 
   private Set<String> readTableNames(Duration timeout) {
+    return readState(timeout).tables().keySet();
+  }
+
+  private CatalogState readState(Duration timeout) {
     return cluster
         .createConnection()
         .callLeader(CatalogProtocol.GET_SNAPSHOT, Empty.INSTANCE, timeout)
-        .toState()
-        .tables()
-        .keySet();
+        .toState();
   }
 
   /** Sets the {@code --catalog} option of the nodes that start next. */

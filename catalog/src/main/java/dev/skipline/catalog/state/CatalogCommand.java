@@ -46,6 +46,7 @@ public sealed interface CatalogCommand
         CatalogCommand.ReserveIds,
         CatalogCommand.WithReservedIds,
         CatalogCommand.CheckTable,
+        CatalogCommand.CheckRows,
         CatalogCommand.AdvanceErasure,
         CatalogCommand.RecordBroker,
         CatalogCommand.RemoveBroker,
@@ -238,11 +239,23 @@ public sealed interface CatalogCommand
   /**
    * A precondition of the next step of a transaction: the table has {@code schemaEpoch}, no load
    * that was committed or restored after {@code loadVersion}, and {@code rowCount} rows. A null
-   * component is not checked.
+   * component is not checked, and both are null from {@link RowConflicts#FEATURE_LEVEL} on.
    */
   @Tag(104)
   record CheckTable(
       long tableId, long schemaEpoch, @Nullable Long loadVersion, @Nullable Long rowCount)
+      implements CatalogCommand {}
+
+  /**
+   * A precondition of a transaction on what others have done to a table since {@code loadVersion}:
+   * they have restored no row and, unless it {@code toleratesNewLoads}, added none. It precedes all
+   * steps, so that the transaction's own changes cannot hide those of others.
+   *
+   * @param rowRevision if not null, they have removed no row either; see {@link RowConflicts}
+   */
+  @Tag(105)
+  record CheckRows(
+      long tableId, long loadVersion, @Nullable Long rowRevision, boolean toleratesNewLoads)
       implements CatalogCommand {}
 
   /** Confirms nodes for an {@link Erasure} in {@code phase}, and ends that if nothing is left. */

@@ -14,6 +14,7 @@ import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -153,10 +154,20 @@ public record CatalogState(
     return openWrites.containsKey(writeId) && findOutcome(writeId) == null;
   }
 
-  /** Returns a new set of the loads that open writes are going to remove. */
-  public Set<Long> collectReservedLoads() {
+  /**
+   * Returns the pending writes of one table. Load numbers and the versions of overwrites are unique
+   * only within a table, since a table that is restored from a backup keeps those of its original.
+   */
+  public Collection<PendingWrite> listPendingWrites(long tableId) {
+    return Maps.filterKeys(
+            pendingWrites, writeId -> openWrites.getOrDefault(writeId, NO_TABLE_ID) == tableId)
+        .values();
+  }
+
+  /** Returns a new set of the table's loads whose parts open writes are going to replace. */
+  public Set<Long> collectReservedLoads(long tableId) {
     Set<Long> loadNumbers = new HashSet<>();
-    pendingWrites.values().forEach(write -> loadNumbers.addAll(write.reservedLoadNumbers()));
+    listPendingWrites(tableId).forEach(write -> loadNumbers.addAll(write.reservedLoadNumbers()));
     return loadNumbers;
   }
 

@@ -13,6 +13,7 @@ import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.Restoration;
 import dev.skipline.catalog.state.TimeRange;
+import dev.skipline.catalog.state.TransactionConflictException;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -124,7 +125,7 @@ final class LoadCommitter {
               replacedLoads.loadIds(),
               state.getLoads(job.getSchema().id()));
       List<LoadRecord> reloaded = addMissedOverwrites(state, List.of(original));
-      OverwriteRules.checkReload(state, reloaded.getFirst());
+      OverwriteRules.checkReload(state, job.getSchema().id(), reloaded.getFirst());
       return prepareRemoval(
               state, List.of(load.loadId()), excludeOverwrittenRows(state, reloaded, parts), false)
           .withLoad(load);
@@ -212,6 +213,7 @@ final class LoadCommitter {
         return job.commitWrite(commit, context);
       } catch (SqlException failure) {
         if (failure.getState() != SqlState.SERIALIZATION_FAILURE
+            || failure instanceof TransactionConflictException
             || RangeOverwrite.isConflict(failure.getMessage())
             || attempt == MAX_ATTEMPTS) {
           throw failure;
