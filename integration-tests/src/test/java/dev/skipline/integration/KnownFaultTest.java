@@ -101,7 +101,6 @@ class KnownFaultTest {
       waitUntil(() -> !cluster.queryRows(segmentSql).contains(fileId));
 
       faults.restartWithEmptyDisks("storage-3");
-      runSetup(() -> faults.runAdmin("accept-disks"));
       runSetup(this::waitUntilHealthy);
       assertThat(faults.listHolders(fileId)).hasSize(3);
     }
@@ -175,7 +174,8 @@ class KnownFaultTest {
   private static List<Path> listWriteDirectories() throws IOException {
     List<Path> directories = new ArrayList<>();
     for (String nodeId : faults.listNodes()) {
-      directories.addAll(MoreFiles.listFiles(cluster.getDataDirectory(nodeId).resolve("temporary")));
+      directories.addAll(
+          MoreFiles.listFiles(cluster.getDataDirectory(nodeId).resolve("temporary")));
     }
     directories.removeIf(path -> !path.getFileName().toString().startsWith("write-"));
     return directories;

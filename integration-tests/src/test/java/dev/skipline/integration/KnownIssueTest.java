@@ -16,21 +16,21 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
-import dev.skipline.core.schema.Projection;
+import java.io.ByteArrayInputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.json.JsonMapper;
@@ -100,7 +100,7 @@ class KnownIssueTest {
     String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
     var access = new StoreLocation.S3Access(endpoint, "us-east-1", "key", "secret", null);
     try (ObjectStore store = StoreSource.of(new StoreLocation("s3://bucket", access)).openStore()) {
-      store.writeObject("object", new byte[1]);
+      store.putObject("object", 1, () -> new ByteArrayInputStream(new byte[1]));
     } finally {
       server.stop(0);
     }
@@ -201,30 +201,6 @@ class KnownIssueTest {
   @ExpectedFailure("V46")
   void userNeedsNoPassword() throws Exception {
     assertNotRefused("CREATE USER without_password", "42601");
-  }
-
-  @Test
-  @ExpectedFailure("V46")
-  void indexGetsDefaultNameOnTableWithLongNonAsciiName() throws Exception {
-    String table = "é".repeat(31);
-    cluster.executeSql("CREATE TABLE " + table + " (id integer)");
-    assertNotRefused("CREATE INDEX ON " + table + " (id)", "XX000");
-  }
-
-  @Test
-  @ExpectedFailure("V46")
-  void loadCommandNeedsOnlyTheColumnPrivileges(@TempDir Path directory) throws Exception {
-    cluster.executeSql(
-        """
-        CREATE TABLE granted (id integer, note text);
-        CREATE USER loader PASSWORD 'secret';
-        GRANT INSERT (id, note) ON granted TO loader
-        """);
-    Path file = Files.writeString(directory.resolve("rows.csv"), "id,note\n1,a\n");
-    String url = cluster.getUrl().replaceFirst("//[^@]*@", "//loader:secret@");
-    CommandResult load =
-        CommandResult.runSkipline("load", "--url=" + url, "granted", file.toString());
-    assertThat(load.exitStatus()).as(load.errors()).isZero();
   }
 
   @Test

@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Makes {@code fsync} fail with EIO or block, reads block, or disks appear full, in chosen nodes. */
+/**
+ * Makes {@code fsync} fail with EIO or block, reads block, or disks appear full, in chosen nodes.
+ */
 record SyncFaults(TestCluster cluster) {
   /**
    * Restarts the running nodes with {@code sync-fault.c} preloaded, waits until they are ready, and
