@@ -1,7 +1,9 @@
 package dev.skipline.integration;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.cli.admin.BackupCommand;
 import dev.skipline.cli.load.LoadCommand;
 import java.io.IOException;
 import java.io.StringReader;
@@ -451,6 +453,68 @@ class RevivalTest {
           .isEqualTo(!change.keepsColumns);
       assertThat(listIncompleteLoads(change.table)).hasSize(change.keepsColumns ? 0 : 1);
     }
+  }
+
+  @Test
+  @ExpectedFailure("V18")
+  void lateRetryOfLargeQueryDoesNotUndoLaterReplacement() throws Exception {
+    String table = createTable();
+    Request first = new Request(Route.QUERY, List.of(FIRST, CORRECTED), "a", "a", false);
+    Request second = new Request(Route.COPY, OTHER, "a", "a", false);
+    for (Request request : List.of(Request.of(Route.COPY, ORIGINAL, "a"), first, second)) {
+      String state = sendLoad(table, request);
+      checkState(state.equals(SUCCESS), "%s failed with %s", request, state);
+    }
+    var _ = sendLoad(table, first);
+    assertThat(listRows(table)).isEqualTo(second.listRows());
+  }
+
+  /** Release 0.2.0 loaded this file under {@code hour=09}. */
+  @Test
+  @ExpectedFailure("V20")
+  void paddedPartitionValueOfEarlierReleaseIsRecognized() throws Exception {
+    restoreTableOfEarlierRelease("padded", 1);
+    Path partition = Files.createDirectory(directory.resolve("hour=9"));
+    var _ =
+        runCommand("padded", Files.writeString(partition.resolve("a.csv"), "id\n1\n").toString());
+    assertThat(cluster.queryRows("TABLE padded")).containsExactly("1|9");
+  }
+
+  /** Release 0.2.0 created the table by CREATE TABLE AS, with the row (1, 2026-01-01). */
+  @Test
+  @ExpectedFailure("V20")
+  void copyOfEarlierReleaseAcceptsNewFileOfItsDay() throws Exception {
+    restoreTableOfEarlierRelease("copied", 1);
+    Path file = Files.writeString(directory.resolve("new.csv"), "id,day\n2,2026-01-01\n");
+    CommandResult result = runCommand("copied", file.toString());
+    checkState(result.exitStatus() == 0 || result.errors().contains("23505"), "%s", result);
+    assertThat(cluster.queryRows("SELECT id FROM copied ORDER BY id")).containsExactly("1", "2");
+  }
+
+  /**
+   * Release 0.2.0 loaded three rows, deleted one, expired the day that had it and another, and
+   * restored the deleted row. The table has no retention now.
+   */
+  @Test
+  @ExpectedFailure("V15")
+  void rowThatEarlierReleaseRestoredDoesNotMakeAnExpiredDayComplete() throws Exception {
+    restoreTableOfEarlierRelease("expired", 2);
+    assertThat(listIncompleteLoads("expired")).containsExactly("a");
+  }
+
+  /** Throws no AssertionError, which an expected failure would accept. */
+  private static void restoreTableOfEarlierRelease(String table, int expectedRowCount)
+      throws Exception {
+    CommandResult result =
+        CommandResult.runInProcess(
+            new BackupCommand(),
+            "restore",
+            "src/test/resources/compatibility/backup-0.2.0",
+            "--data-directory=" + cluster.getLocalCluster().getDirectory(),
+            "--table=" + table);
+    checkState(result.exitStatus() == 0, "%s", result);
+    List<String> rows = cluster.queryRows("TABLE " + table);
+    checkState(rows.size() == expectedRowCount, "table %s has the rows %s", table, rows);
   }
 
   private static String createTable() throws Exception {

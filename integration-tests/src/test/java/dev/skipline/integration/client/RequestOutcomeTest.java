@@ -247,6 +247,34 @@ class RequestOutcomeTest {
     assertThat(cluster.queryRows("SELECT count(*) FROM outcome_rows")).containsExactly("821");
   }
 
+  @Test
+  @ExpectedFailure("V14")
+  void retryOfBatchInSmallPagesDoublesNoRow() throws Exception {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try (Connection connection = cluster.connect()) {
+        insertBatch(connection, "paged", 50);
+        insertPage(connection, "second page", 50);
+      } catch (SQLException failure) {
+        rethrowUnlessBatchWasRefused(failure);
+      }
+    }
+    assertThat(cluster.queryRows("SELECT id, note FROM outcome_rows")).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedFailure("V14")
+  void splitBatchCommitsAllRowsOrNone() throws Exception {
+    String expectedRowCount = "600";
+    try (Connection connection = cluster.connect()) {
+      insertBatch(connection, "split", 600);
+    } catch (SQLException failure) {
+      rethrowUnlessBatchWasRefused(failure);
+      expectedRowCount = "0";
+    }
+    assertThat(cluster.queryRows("SELECT count(*) FROM outcome_rows"))
+        .containsExactly(expectedRowCount);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -292,11 +320,22 @@ class RequestOutcomeTest {
   private static void insertBatch(Connection connection, String loadId, int rowCount)
       throws SQLException {
     executeSql(connection, "SET skipline.load_id = '" + loadId + "'");
+    insertPage(connection, loadId, rowCount);
+  }
+
+  private static void rethrowUnlessBatchWasRefused(SQLException failure) throws SQLException {
+    if (!"55000".equals(failure.getSQLState())) {
+      throw failure;
+    }
+  }
+
+  private static void insertPage(Connection connection, String note, int rowCount)
+      throws SQLException {
     try (PreparedStatement insert =
         connection.prepareStatement("INSERT INTO outcome_rows VALUES (?, ?)")) {
       for (int id = 0; id < rowCount; id++) {
         insert.setInt(1, id);
-        insert.setString(2, loadId);
+        insert.setString(2, note);
         insert.addBatch();
       }
       insert.executeBatch();
