@@ -9,6 +9,9 @@ import java.nio.file.Path;
 
 /** Adds the catalog's records of backups and restores to a compatibility archive. */
 final class CompatibilityBackups {
+  /** The location of the backup in the cluster's directory. Archives have it since version 6. */
+  static final String DIRECTORY_NAME = "backup";
+
   private CompatibilityBackups() {}
 
   /** Leaves a running backup with a held part, and an unfinished restore, for the next snapshot. */
@@ -38,7 +41,7 @@ final class CompatibilityBackups {
    */
   static void writeBackupAndRestore(TestCluster cluster) throws Exception {
     Path directory = cluster.getLocalCluster().getDirectory();
-    String location = directory.resolve("backup").toString();
+    String location = directory.resolve(DIRECTORY_NAME).toString();
     String target = "--data-directory=" + directory;
     CommandResult.runSkipline("backup", "create", location, target).assertSuccess();
     CommandResult.runSkipline(

@@ -149,7 +149,6 @@ final class CompatibilityChanges {
             .containsExactly("1", "2");
       }
     }
-    CompatibilityConflicts.assertConflictsAreDetected(cluster);
   }
 
   private static String formatRestore(TestCluster cluster, String schema, String cause)

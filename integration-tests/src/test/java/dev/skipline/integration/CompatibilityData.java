@@ -193,7 +193,8 @@ final class CompatibilityData {
               "--exclude=broker-*",
               "--file=" + tarFile,
               "--directory=" + directory,
-              "nodes")
+              "nodes",
+              CompatibilityBackups.DIRECTORY_NAME)
           .assertSuccess();
       // The long window stores the replicas of a file only once.
       try (OutputStream output =
@@ -227,6 +228,7 @@ final class CompatibilityData {
     loadRows(cluster, 0);
     writeCalls(cluster);
     CompatibilityUploads.writeUploadAndLogout(cluster, 0);
+    writeLoadRecords(cluster, CompatibilityLoadRecords.SCHEMAS.getFirst());
     CompatibilityChanges.writeSchema(cluster, CompatibilityChanges.SNAPSHOT_SCHEMA);
     try (Connection connection = cluster.connect();
         var _ = CompatibilityBackups.beginBackupAndRestore(cluster)) {
@@ -239,6 +241,7 @@ final class CompatibilityData {
     loadRows(cluster, 1);
     loadRows(cluster, 2);
     CompatibilityUploads.writeUploadAndLogout(cluster, 2);
+    writeLoadRecords(cluster, CompatibilityLoadRecords.SCHEMAS.getLast());
     CompatibilityChanges.writeSchema(cluster, CompatibilityChanges.LOG_SCHEMA);
     cluster.executeSql(
         """
@@ -268,6 +271,11 @@ final class CompatibilityData {
         .equals(List.of("0"))) {
       Thread.sleep(200);
     }
+  }
+
+  private static void writeLoadRecords(TestCluster cluster, String schema) throws Exception {
+    CompatibilityLoadRecords.writeTables(cluster, schema);
+    CompatibilityCommands.writeCommands(cluster, schema);
   }
 
   /** Creates {@code calls} with its materialized view. */

@@ -31,12 +31,19 @@ class CompatibilityTest {
     "0.1.0.tar.zst, 1, 5",
     "protocol-2.tar.zst, 2, 5",
     "protocol-4.tar.zst, 4, 6",
-    "protocol-5.tar.zst, 5, 28"
+    "protocol-5.tar.zst, 5, 28",
+    "protocol-6.tar.zst, 6, 58"
   })
   void opensArchivedDataDirectory(String archiveName, int protocolVersion, String loadVersion)
       throws Exception {
     try (TestCluster cluster = CompatibilityData.extractArchive(archiveName)) {
+      if (protocolVersion >= 6) {
+        CompatibilityCommands.assertMemberListsAreReadable(cluster);
+      }
       cluster.startAllNodes();
+      if (protocolVersion >= 6) {
+        CompatibilityCommands.assertCommands(cluster);
+      }
       if (protocolVersion >= 3) {
         assertCallsAndRemoval(cluster);
       }
@@ -109,7 +116,14 @@ class CompatibilityTest {
       if (protocolVersion >= 5) {
         CompatibilityChanges.assertSchemas(cluster);
         CompatibilityChanges.assertRemovalsAreRestorable(cluster);
+      }
+      if (protocolVersion == 5) {
+        CompatibilityConflicts.assertConflictsAreDetected(cluster);
         CompatibilityAccess.assertNamesAreCheckedBeforeFinalization(cluster);
+      }
+      if (protocolVersion >= 6) {
+        CompatibilityLoadRecords.assertLoadsAreCompared(cluster);
+        CompatibilityLoadRecords.assertBackupHasLoadRecords(cluster);
       }
     }
   }
