@@ -232,8 +232,8 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | V4 | fixed | ConflictTest | move_removes_uncopied_rows_after_table_recreation, move_by_drop_load_removes_uncopied_rows | A move is checked until COMMIT |
 | V5 | fixed | NameResolutionTest.commitFailsIfANameDenotesAnotherObject | view_definition_follows_concurrent_rename | Two stored fields; a cascading drop is tried once on the broker |
 | V6 | fixed | RetentionPendingPartsTest, CompactorTest, GracePeriodTest.keepsRowsAndMergesUnderMaximumRetention | pass | none |
-| V7 | fixed | AccessChangeTest, CommandAdmissionTest, AccessControlTest.largeChangesOfAccessAreAppliedOrRefused | three pass; grant_on_all_tables not rerun, but its stopped cluster starts | the leader applies changes of definitions twice and one at a time; new limits |
-| V8 | fixed; part records have no limit | DefinitionLimitsTest, CommandAdmissionTest | not rerun; the three stopped clusters start | load records are limited; file names beyond 192 KiB compressed per load are dropped |
+| V7 | fixed | AccessChangeTest, CommandAdmissionTest, AccessControlTest.largeChangesOfAccessAreAppliedOrRefused | 4 pass | the leader applies changes of definitions twice and one at a time; new limits |
+| V8 | fixed; part records have no limit | DefinitionLimitsTest, CommandAdmissionTest | one passes; two committed too few loads on busy cores; the three stopped clusters start | load records are limited; file names beyond 192 KiB compressed per load are dropped |
 | V9 | fixed | RollupMatcherTest.matcherRetainsNoKeyAfterItsUse | pass | none measured |
 | V10 | fixed | BrokerMemoryTest, CancellationTest, WorkloadGroupTest, RollupBudgetTest | resources/delete_exhausts_storage_heap, delete_ignores_cancellation | A DELETE can fail with 53000, 53200 or 53400; view expressions over 48 MiB run one at a time per node |
 | V11 | fixed | BrokerMemoryTest, UnpooledBudgetTest | limits/computed_table_rows_exhaust_broker_heap, uncharged_insert_buffers_exhaust_broker_heap, unfinished_copy_rows_exhaust_broker_heap | A full broker refuses such statements with 53000, and may close an idle session with buffered rows |
@@ -269,10 +269,12 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N402 | fixed | NameResolutionTest.tableOfAnotherUserCapturesNoLoad | load_table_name_captured_by_public_table | An ambiguous --table is refused |
 | N403 | fixed from feature level 6 | CatalogStateTest.retentionRemovesOnlyExpiredDaysOfAllProjections | pass | none |
 | N404 | fixed | ConflictTest | restored_copy_shares_load_numbers | None |
-| N407 | [fixed](bugs/N407-resend-moves-values.md) | RevivalTest (not seen failing) | tester's script, not rerun | 32 bytes per load |
+| N407 | [fixed](bugs/N407-resend-moves-values.md) | RevivalTest (seen failing in part) | the tester's passes | 32 bytes per load |
 | N408 | [fixed](bugs/N408-failed-drive-files-are-lost.md) | DriveTest | failed_drives_report_returning_files_as_lost | a drive that is gone needs admin drain before DISCARD |
 | N409 | [fixed](bugs/N409-held-vector-replaces-part.md) | PartRelocationTest | held_deletion_vector_replaces_part | none |
 | N410 | fixed | SecuredClusterTest | idle_transaction_blocks_erasure | A transaction with a change that is idle for --stall-timeout is closed |
 | N411 | fixed | NameResolutionTest.grantOpensNoOlderDefinition | repeatable_read_reads_ungranted_column | 40001 for column grants after a concurrent rename or DROP COLUMN |
 | N412 | fixed | DateTimeDifferentialTest (seen failing) | passes | |
+| N414 | [fixed](bugs/N414-temporary-load-seems-concurrent.md); V19's fix had caused it | ConflictTest | the tester's | none |
+| Uncounted admission wait (CI) | [fixed](bugs/short-admission-wait-not-counted.md) | StageAdmissionTest | none | none |
 | RouterTest, ReadFailureTest, LookupScaleTest (CI) | tests corrected: [router](bugs/router-test-omits-slow-nodes.md), [retry](bugs/J9-retries-in-routing-tests.md), [cold reads](bugs/lookup-scale-test-finds-cached-files.md) | the same | none | |
