@@ -1,10 +1,10 @@
 package dev.skipline.integration;
 
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.integration.ConflictPair.Change;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,7 +120,8 @@ class ConflictTest {
             "SET skipline.replace_load_id = 'first'; INSERT INTO scratch VALUES (2)")) {
       try (Connection session = cluster.connect()) {
         TestCluster.executeSql(session, "CREATE TEMP TABLE scratch (id int)");
-        TestCluster.executeSql(session, "SET skipline.load_id = 'first'; INSERT INTO scratch VALUES (1)");
+        TestCluster.executeSql(
+            session, "SET skipline.load_id = 'first'; INSERT INTO scratch VALUES (1)");
         TestCluster.executeSql(session, "BEGIN; " + removal);
         cluster.executeSql("INSERT INTO bystander VALUES (1)");
         TestCluster.executeSql(session, "COMMIT");

@@ -417,7 +417,10 @@ class RevivalTest {
   void rerunThatReplacesItselfKeepsEachValueInItsColumn() throws Exception {
     cluster.executeSql("CREATE TABLE self_replaced (a int, b int)");
     String[] arguments = {
-      "--load-id=a", "--replace=a", "--header=false", Files.writeString(directory.resolve("pair.csv"), "1,2\n").toString()
+      "--load-id=a",
+      "--replace=a",
+      "--header=false",
+      Files.writeString(directory.resolve("pair.csv"), "1,2\n").toString()
     };
     runCommand("self_replaced", arguments).assertSuccess();
     cluster.executeSql("ALTER TABLE self_replaced DROP a, ADD c int");
@@ -429,7 +432,9 @@ class RevivalTest {
   void resendKeepsAValueWhoseHeaderMatchesAnAddedColumn() throws Exception {
     cluster.executeSql("CREATE TABLE rematched (day date, cellid int) WITH (time_column = 'day')");
     String rows = "day,cell_id\n%s,1\n%s,1\n".formatted(OLD_DAY, TODAY);
-    String[] arguments = {"--load-id=a", Files.writeString(directory.resolve("cells.csv"), rows).toString()};
+    String[] arguments = {
+      "--load-id=a", Files.writeString(directory.resolve("cells.csv"), rows).toString()
+    };
     runCommand("rematched", arguments).assertSuccess();
     setRetention("rematched", 10);
     cluster.waitUntilResult("SELECT count(*) FROM rematched", "1");

@@ -132,7 +132,8 @@ final class StageScheduler {
   ExecutablePlan runStages(Plan bound, PlanContext context, MemoryBudget memory) {
     if (context.hasSecurityBarrier()) {
       SecurityBarriers.streamTestedScans(bound)
-          .forEach(scan -> query.getRowReadLimit().exemptTable(context.getTable(scan.table()).schema().id()));
+          .forEach(scan ->
+              query.getRowReadLimit().exemptTable(context.getTable(scan.table()).schema().id()));
     }
     StagedPlan plan = new StagedPlan(bound, context);
     Map<Integer, MemoryBudget> budgetsByStage = new HashMap<>();

@@ -501,7 +501,8 @@ public final class DistributedScan
   }
 
   /** Adds the reads of one reply to the statistics and the row limit of a statement. */
-  public static void addStatistics(ScanStatistics scanned, @Nullable Long tableId, QueryContext context) {
+  public static void addStatistics(
+      ScanStatistics scanned, @Nullable Long tableId, QueryContext context) {
     QueryStatistics statistics = context.getStatistics();
     statistics.addCount(Counter.CHUNKS_READ, scanned.chunksRead());
     statistics.addCount(Counter.ROWS_READ, scanned.rowsRead());

@@ -107,7 +107,9 @@ final class SqlSession implements Session {
       }
       // Drivers expect only a syntax error to prevent a SAVEPOINT. The protocol runs a leading one.
       if (failure.getState() != SqlState.SYNTAX_ERROR
-          && SAVEPOINT_KEYWORD.matcher(sql.substring(ParsedStatement.findSavepointPrefixLength(sql))).find()) {
+          && SAVEPOINT_KEYWORD
+              .matcher(sql.substring(ParsedStatement.findSavepointPrefixLength(sql)))
+              .find()) {
         transaction.recordSavepointFailure();
       }
       throw failure;

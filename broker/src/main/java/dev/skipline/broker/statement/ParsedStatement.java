@@ -1,9 +1,9 @@
 package dev.skipline.broker.statement;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import dev.skipline.sql.SqlLimits;
 import dev.skipline.sql.SqlStatement;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One parsed statement. It is immutable and may be executed any number of times.

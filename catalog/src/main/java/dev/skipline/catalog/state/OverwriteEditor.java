@@ -70,7 +70,8 @@ final class OverwriteEditor {
     Map<Long, Set<Integer>> daysByLoad = groupDaysByLoad(retained);
     for (LoadRecord load : editor.previous.getLoads(commit.tableId()).values()) {
       if (daysByLoad.containsKey(load.loadNumber())
-          && RowConflicts.hasNewRows(commit.tableId(), load, request.snapshotVersion(), editor.previous)) {
+          && RowConflicts.hasNewRows(
+              commit.tableId(), load, request.snapshotVersion(), editor.previous)) {
         throw RangeOverwrite.createConflictError(load.loadId());
       }
       if (OverwriteRules.mayLackRows(table, load, range)

@@ -25,10 +25,13 @@ public final class RowConflicts {
    *
    * @param state may include the transaction's own steps, which have the version after its own
    */
-  public static boolean hasNewRows(long tableId, LoadRecord load, long snapshotVersion, CatalogState state) {
+  public static boolean hasNewRows(
+      long tableId, LoadRecord load, long snapshotVersion, CatalogState state) {
     long version = Math.max(load.loadVersion(), load.restoreVersion());
     // A temporary table has one writer, whose loads share their version with others' commits.
-    return version > snapshotVersion && version <= state.loadVersion() && !state.getTable(tableId).schema().isTemporary();
+    return version > snapshotVersion
+        && version <= state.loadVersion()
+        && !state.getTable(tableId).schema().isTemporary();
   }
 
   /**
@@ -37,7 +40,9 @@ public final class RowConflicts {
   public static void checkNoNewRows(
       CatalogState state, long tableId, long snapshotVersion, Predicate<LoadRecord> isSelected) {
     for (LoadRecord load : state.getLoads(tableId).values()) {
-      if (!load.removed() && isSelected.test(load) && hasNewRows(tableId, load, snapshotVersion, state)) {
+      if (!load.removed()
+          && isSelected.test(load)
+          && hasNewRows(tableId, load, snapshotVersion, state)) {
         throw SqlException.of(
             SqlState.SERIALIZATION_FAILURE,
             "load \"%s\" of table \"%s\" was restored or committed after this transaction copied the table or began to discard its rows",

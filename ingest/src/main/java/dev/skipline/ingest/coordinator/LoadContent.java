@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.formats.FieldLayout;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -8,6 +7,7 @@ import dev.skipline.catalog.state.LoadedFiles.Coverage;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.formats.FieldLayout;
 import dev.skipline.formats.RowExtent;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import java.util.ArrayList;
@@ -95,7 +95,11 @@ record LoadContent(
     boolean keepsFields =
         lastColumnId + addedCount == schema.lastColumnId()
             && (addedCount == 0
-                || schema.columns().stream().map(column -> FieldLayout.normalizeName(column.name())).distinct().count() == schema.columns().size());
+                || schema.columns().stream()
+                        .map(column -> FieldLayout.normalizeName(column.name()))
+                        .distinct()
+                        .count()
+                    == schema.columns().size());
     if (mappingDigest == null || keepsFields) {
       return;
     }

@@ -313,8 +313,11 @@ class AccessControlTest {
       assertThat(describeOutcome(limited, query + "'classified'"))
           .isEqualTo(describeOutcome(limited, query + "'unknown'"));
       assertThat(describeOutcome(limited, "SELECT id FROM mart.computed")).isEqualTo("53400");
-      cluster.executeSql("CREATE TABLE mart.plain AS SELECT generate_series(1, 5000) AS id; GRANT SELECT ON mart.plain TO lim");
-      assertThat(describeOutcome(limited, "SELECT sum(id) FROM mart.plain LEFT JOIN mart.computed USING (id)"))
+      cluster.executeSql(
+          "CREATE TABLE mart.plain AS SELECT generate_series(1, 5000) AS id; GRANT SELECT ON mart.plain TO lim");
+      assertThat(
+              describeOutcome(
+                  limited, "SELECT sum(id) FROM mart.plain LEFT JOIN mart.computed USING (id)"))
           .isEqualTo("53400");
       cluster.executeSql("DROP TABLE mart.plain");
       assertThat(describeOutcome(limited, "SELECT id FROM mart.masked WHERE id > 0"))

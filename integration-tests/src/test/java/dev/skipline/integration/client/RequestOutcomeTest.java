@@ -191,7 +191,16 @@ class RequestOutcomeTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"Bind", "Describe", "skipped Parse", "skipped Bind", "skipped Query", "skipped EXECUTE", "EXECUTE", "request"})
+      strings = {
+        "Bind",
+        "Describe",
+        "skipped Parse",
+        "skipped Bind",
+        "skipped Query",
+        "skipped EXECUTE",
+        "EXECUTE",
+        "request"
+      })
   void insertThatNeverStartsClearsItsLoadSettings(String failure) throws Exception {
     String insert = "INSERT INTO outcome_rows VALUES (2)";
     cluster.executeSql("SET skipline.load_id = 'old'; INSERT INTO outcome_rows VALUES (1)");

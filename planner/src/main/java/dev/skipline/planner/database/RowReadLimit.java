@@ -1,12 +1,12 @@
 package dev.skipline.planner.database;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Cancellation;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Cancels a statement whose scans read more than its {@code max_rows_read}. Thread-safe. */
 public final class RowReadLimit {
@@ -23,7 +23,9 @@ public final class RowReadLimit {
     maxRowCount = rowCount;
   }
 
-  /** Ignores the scans of a table, since reaching the limit would reveal a row that a view hides. */
+  /**
+   * Ignores the scans of a table, since reaching the limit would reveal a row that a view hides.
+   */
   public void exemptTable(long tableId) {
     exemptTableIds.add(tableId);
   }

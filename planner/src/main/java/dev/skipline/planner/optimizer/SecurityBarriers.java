@@ -1,6 +1,5 @@
 package dev.skipline.planner.optimizer;
 
-import java.util.stream.Stream;
 import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
 
 import dev.skipline.core.expression.Expression;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
  * Keeps a reader's expressions that can fail away from the rows that a view hides, since an error

@@ -265,12 +265,14 @@ final class QueryProtocol implements AutoCloseable {
     try {
       parsed = parseStatements(sql);
     } catch (SqlException failure) {
-      // PostgreSQL raises any other error only after the statements before it, and drivers rely on that.
+      // PostgreSQL raises any other error only after the statements before it, and drivers rely on
+      // that.
       int prefixLength = ParsedStatement.findSavepointPrefixLength(sql);
       if (failure.getState() != SqlState.SYNTAX_ERROR && prefixLength > 0) {
         for (ParsedStatement savepoint : session.parseStatements(sql.substring(0, prefixLength))) {
           try (Portal portal = createSimplePortal(sql, savepoint)) {
-            completeCommand(portal, requireNonNull(portal.execute(reader, writer, Long.MAX_VALUE, false)));
+            completeCommand(
+                portal, requireNonNull(portal.execute(reader, writer, Long.MAX_VALUE, false)));
           }
         }
       }
