@@ -233,7 +233,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | V5 | fixed | NameResolutionTest.commitFailsIfANameDenotesAnotherObject | view_definition_follows_concurrent_rename | Two stored fields; a cascading drop is tried once on the broker |
 | V6 | fixed | RetentionPendingPartsTest, CompactorTest, GracePeriodTest.keepsRowsAndMergesUnderMaximumRetention | pass | none |
 | V7 | fixed | AccessChangeTest, CommandAdmissionTest, AccessControlTest.largeChangesOfAccessAreAppliedOrRefused | 4 pass | the leader applies changes of definitions twice and one at a time; new limits |
-| V8 | fixed; part records have no limit | DefinitionLimitsTest, CommandAdmissionTest | one passes; two committed too few loads on busy cores; the three stopped clusters start | load records are limited; file names beyond 192 KiB compressed per load are dropped |
+| V8 | fixed; part records have no limit | DefinitionLimitsTest, CommandAdmissionTest | two pass; load_file_names committed too few loads on busy cores; the three stopped clusters start | load records are limited; file names beyond 192 KiB compressed per load are dropped |
 | V9 | fixed | RollupMatcherTest.matcherRetainsNoKeyAfterItsUse | pass | none measured |
 | V10 | fixed | BrokerMemoryTest, CancellationTest, WorkloadGroupTest, RollupBudgetTest | resources/delete_exhausts_storage_heap, delete_ignores_cancellation | A DELETE can fail with 53000, 53200 or 53400; view expressions over 48 MiB run one at a time per node |
 | V11 | fixed | BrokerMemoryTest, UnpooledBudgetTest | limits/computed_table_rows_exhaust_broker_heap, uncharged_insert_buffers_exhaust_broker_heap, unfinished_copy_rows_exhaust_broker_heap | A full broker refuses such statements with 53000, and may close an idle session with buffered rows |
@@ -242,7 +242,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | V14 | fixed | RequestOutcomeTest (seen failing) | clients/bind_failure_keeps_load_settings, clients/autocommit_jdbc_batch_retry_doubles_rows | A split batch is refused after its first part |
 | V15 | [fixed](bugs/V15-reload-skipped-without-rows.md) | RevivalTest (seen failing) | 2 pass | such a restore needs feature level 6 |
 | V16 | fixed | RequestOutcomeTest, SessionSemanticsTest, HttpApiTest, SqlCommandTest (seen failing) | five | A script must end its block |
-| V17 | [fixed](bugs/V17-erased-rows-return.md) | RevivalTest (seen failing), CompatibilityTest | 4 pass | 32 bytes per COPY; refusals are per load, not per file |
+| V17 | [fixed, except after the purge of a copied table](bugs/V17-erased-rows-return.md) | RevivalTest (seen failing), CompatibilityTest | 4 pass | 32 bytes per COPY; refusals are per load, not per file |
 | V18 | [fixed](bugs/V18-insert-resend-revives-load.md) | RevivalTest (seen failing) | 3 pass | two hashes per inserted value; 64 bytes per load |
 | V19 | fixed | ConflictTest, CompatibilityTest | replacing_insert_select_revives_erased_rows, erasure_misses_concurrent_restore, overwrite_ignores_retention_restore, overwrite_misses_restored_days | A new catalog command. Before finalize-upgrade, any restore in the cluster can fail an overwrite |
 | V20 | [fixed](bugs/V20-rows-double.md) | RevivalTest (seen failing), UnrecognizedRerunTest | 3 pass | 32 bytes per file with a padded partition value |

@@ -35,3 +35,16 @@ Cases: `recovery/reload_after_retention_revives_erased_rows`, `operations/replac
 
 **Cost.** 32 bytes per `COPY`. A replacement or overwrite reads the entries of the table's loads with deleted rows (not timed). Deletions are known per load, so a file is refused even if the
 deleted rows were in another file of its load. A load without entries that has deleted rows cannot be replaced in one step.
+
+## Gaps in the fix
+
+A model found these as a tester, on processes.
+
+| Gap | State |
+|---|---|
+| `--load-id X --replace X` while X is not live counted as no replacement | Fixed: the client's request decides. `replacementOfAnIdThatIsNotLiveRevivesNoRow` |
+| A copy with deleted rows was compared with its sources' files only while it was live | Fixed. `overwriteRevivesNoRowOfADroppedCopy` |
+| Once the source of a copy is purged, nothing shows that it had deleted rows | Open: `overwriteOfACopyRevivesNoRowAfterItsSourceIsPurged` is an expected failure. Refusing every overwrite of such a copy would stop corrections in each swapped table. The copy must store whether its sources had deleted rows. |
+
+The tester's scripts show the first two without the fix; the tests were not run without it. Seen once each and not repeated: an overwrite revived a `COPY` of 0.2.0 that was erased and dropped; a self-replacement before
+`finalize-upgrade` forgot a `DELETE`; a rerun doubled rows after `backup restore --table` of a swapped table into another cluster; and after a swap, the rerun of an overwrite without an ID removed later rows.

@@ -26,3 +26,11 @@ Forgetting old digests or files would let a late retry revive removed rows. A fi
 `self_replacement_history_exhausts_catalog_heap` and `load_file_names_exhaust_catalog_heap`.
 
 **Cost.** `system.load_files` omits names beyond the packed size, also of earlier loads. Each commit of a load sums the records of its table on the leader.
+
+## Open after testing
+
+A model found these as a tester of the fix, on processes.
+
+- About 600 tables of 1,600 columns exhausted a catalog heap of 256 MiB before any refusal, in three of three runs. The likely cause is that the limit counts encoded bytes.
+- `TRUNCATE` of a table at the limit of load records made the loads of other tables fail with `54000` until its purge, in one run.
+- By the manual's figures, hourly loads of 500 files reach one table's limit after about 18 months, whatever the heap.

@@ -399,6 +399,45 @@ class RevivalTest {
   }
 
   @Test
+  void replacementOfAnIdThatIsNotLiveRevivesNoRow() throws Exception {
+    String table = createTable();
+    assertThat(sendLoad(table, Request.of(Route.COPY, ORIGINAL, "a"))).isEqualTo(SUCCESS);
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    assertThat(sendLoad(table, new Request(Route.COPY, ORIGINAL, "b", "b", false)))
+        .isEqualTo("55000");
+    assertThat(sendLoad(table, new Request(Route.COPY, OTHER, "b", "b", false))).isEqualTo(SUCCESS);
+  }
+
+  @Test
+  void overwriteRevivesNoRowOfADroppedCopy() throws Exception {
+    String source = createTable();
+    String table = createTable();
+    assertThat(sendLoad(source, Request.of(Route.COPY, ORIGINAL, "a"))).isEqualTo(SUCCESS);
+    cluster.executeSql(
+        "SET skipline.load_id = 'copy'; INSERT INTO %s SELECT * FROM %s".formatted(table, source));
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    cluster.executeSql("ALTER TABLE " + table + " DROP LOAD 'copy'");
+    assertThat(sendLoad(table, new Request(Route.COPY, ORIGINAL, "b", null, true)))
+        .isEqualTo("55000");
+    assertThat(sendLoad(table, new Request(Route.COPY, OTHER, "b", null, true))).isEqualTo(SUCCESS);
+  }
+
+  @Test
+  @ExpectedFailure("V17")
+  void overwriteOfACopyRevivesNoRowAfterItsSourceIsPurged() throws Exception {
+    String source = createTable();
+    String copy = source + "_copy";
+    checkState(sendLoad(source, Request.of(Route.COPY, ORIGINAL, "a")).equals(SUCCESS));
+    cluster.executeSql("DELETE FROM " + source + " WHERE id = 7");
+    cluster.executeSql(
+        "CREATE TABLE %s WITH (time_column = 'day') AS SELECT * FROM %s".formatted(copy, source));
+    cluster.executeSql("DROP TABLE " + source);
+    cluster.executeSql("PURGE REMOVAL " + findRemovalId(source, "drop_table"));
+    sendLoad(copy, new Request(Route.COPY, ORIGINAL, "b", null, true));
+    assertThat(cluster.queryRows("SELECT id FROM " + copy + " WHERE id = 7")).isEmpty();
+  }
+
+  @Test
   void queryOfTheTableItselfReplacesALoadWithDeletedRows() throws Exception {
     String table = createTable();
     assertThat(sendLoad(table, Request.of(Route.COPY, ORIGINAL, "a"))).isEqualTo(SUCCESS);

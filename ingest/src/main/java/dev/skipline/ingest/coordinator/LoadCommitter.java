@@ -72,7 +72,7 @@ final class LoadCommitter {
         Commit commit =
             prepareLoad(
                 state, duplicates.checkLoad(state, load), loadParts, replacedLoads, overwrite);
-        revivals.checkCommit(state, commit);
+        revivals.checkCommit(state, commit, !replacedLoads.loadIds().isEmpty());
         return commit;
       });
     } catch (SqlException failure) {

@@ -3,6 +3,7 @@ package dev.skipline.ingest.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.Erasure;
@@ -45,8 +46,12 @@ final class RevivalCheck {
     matcher = Suppliers.memoize(content::createMatcher);
   }
 
-  /** Throws if {@code commit}, which adds the load, may revive rows in {@code state}. */
-  void checkCommit(CatalogState state, Commit commit) {
+  /**
+   * Throws if {@code commit}, which adds the load, may revive rows in {@code state}.
+   *
+   * @param replacesLoads whether the client named loads to replace, even if none of them is live
+   */
+  void checkCommit(CatalogState state, Commit commit, boolean replacesLoads) {
     Commit.NewLoad load = requireNonNull(commit.load());
     Table table = state.getTable(commit.tableId());
     Map<String, LoadRecord> loads = state.getLoads(commit.tableId());
@@ -63,8 +68,10 @@ final class RevivalCheck {
         content.checkSameColumns(table.schema(), original);
       }
     }
-    if (original != null || !commit.removedLoadIds().isEmpty() || commit.overwrite() != null) {
-      checkDeletedRows(state, table, commit, load);
+    boolean isReplacement =
+        replacesLoads || !commit.removedLoadIds().isEmpty() || commit.overwrite() != null;
+    if (original != null || isReplacement) {
+      checkDeletedRows(state, table, commit, load, isReplacement);
     }
   }
 
@@ -135,11 +142,10 @@ final class RevivalCheck {
   }
 
   private void checkDeletedRows(
-      CatalogState state, Table table, Commit commit, Commit.NewLoad load) {
+      CatalogState state, Table table, Commit commit, Commit.NewLoad load, boolean isReplacement) {
     List<LoadRecord> loads = listLoads(state, table);
     List<LoadRecord> targets =
         loads.stream().filter(other -> isTarget(other, table.schema(), commit, load)).toList();
-    boolean isReplacement = !commit.removedLoadIds().isEmpty() || commit.overwrite() != null;
     List<Match> revivals = new ArrayList<>();
     for (LoadRecord other : isReplacement ? loads : targets) {
       if (other.hasDeletedRows() || other.supersedesDeletedRows()) {
@@ -150,7 +156,14 @@ final class RevivalCheck {
     List<LoadRecord> unknownLoads =
         new ArrayList<>(
             targets.stream().filter(other -> !canCompare(other, commit, load)).toList());
-    for (SourceLoads sources : SourceLoads.findSources(state, targets)) {
+    // A copy that was dropped or replaced still tells which files have deleted rows.
+    Set<LoadRecord> targetSet = Sets.newIdentityHashSet();
+    targetSet.addAll(targets);
+    List<LoadRecord> comparedLoads =
+        loads.stream()
+            .filter(other -> targetSet.contains(other) || (isReplacement && other.hasDeletedRows()))
+            .toList();
+    for (SourceLoads sources : SourceLoads.findSources(state, comparedLoads)) {
       List<LoadRecord> copies =
           sources.copies().stream().filter(LoadRecord::hasDeletedRows).toList();
       for (Match match : sources.findMatches(matcher.get())) {
@@ -161,7 +174,7 @@ final class RevivalCheck {
         }
       }
       if (!sources.isComplete() && content.files().size() > (content.hasInsertedRows() ? 1 : 0)) {
-        unknownLoads.addAll(copies);
+        copies.stream().filter(targetSet::contains).forEach(unknownLoads::add);
       }
     }
     Set<FileDigest> presentFiles = revivals.isEmpty() ? Set.of() : collectPresentFiles(targets);
