@@ -242,7 +242,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | V14 | fixed | RequestOutcomeTest (seen failing) | clients/bind_failure_keeps_load_settings, clients/autocommit_jdbc_batch_retry_doubles_rows | A split batch is refused after its first part |
 | V15 | [fixed](bugs/V15-reload-skipped-without-rows.md) | RevivalTest (seen failing) | 2 pass | such a restore needs feature level 6 |
 | V16 | fixed | RequestOutcomeTest, SessionSemanticsTest, HttpApiTest, SqlCommandTest (seen failing) | five | A script must end its block |
-| V17 | [fixed, except after the purge of a copied table](bugs/V17-erased-rows-return.md) | RevivalTest (seen failing), CompatibilityTest | 4 pass | 32 bytes per COPY; refusals are per load, not per file |
+| V17 | [fixed, except in the copy of a table](bugs/V17-erased-rows-return.md) | RevivalTest (seen failing), CompatibilityTest | 4 pass | 32 bytes per COPY; refusals are per load, not per file |
 | V18 | [fixed](bugs/V18-insert-resend-revives-load.md) | RevivalTest (seen failing) | 3 pass | two hashes per inserted value; 64 bytes per load |
 | V19 | fixed | ConflictTest, CompatibilityTest | replacing_insert_select_revives_erased_rows, erasure_misses_concurrent_restore, overwrite_ignores_retention_restore, overwrite_misses_restored_days | A new catalog command. Before finalize-upgrade, any restore in the cluster can fail an overwrite |
 | V20 | [fixed](bugs/V20-rows-double.md) | RevivalTest (seen failing), UnrecognizedRerunTest | 3 pass | 32 bytes per file with a padded partition value |

@@ -13,6 +13,6 @@ Found by a model, as a tester.
 | Keep a limited reader's predicates above the view | As the first. |
 | Cancel only after a further second | A slow second subquery makes the channel exact again. |
 
-- **Wrong guess:** the first fix lifted the limit for the whole statement. A model, as a tester, then scanned any table by joining it to an empty view. Groupings by the key of an index are still not counted in such a statement.
+- **Wrong guess:** the first fix lifted the limit for the whole statement. A model, as a tester, then scanned any table by joining it to an empty view. A second tester put the large table into such a view, so only tables that the reader cannot select are now exempt. Groupings by the key of an index are still not counted in such a statement.
 - **Tests:** `AccessControlTest.rowLimitDoesNotDistinguishAHiddenValueFromAnAbsentOne`, which was an expected failure, and `diskUseNeedsTheReadPrivilege`, which was not run without the fix.
 - **Cost:** for such statements only `max_statement_timeout` bounds the work. Their duration still depends on hidden rows, as in PostgreSQL.

@@ -42,8 +42,8 @@ A model found these as a tester, on processes.
 
 | Gap | State |
 |---|---|
-| `--load-id X --replace X` while X is not live counted as no replacement | Fixed: the client's request decides. `replacementOfAnIdThatIsNotLiveRevivesNoRow` |
-| A copy with deleted rows was compared with its sources' files only while it was live | Fixed. `overwriteRevivesNoRowOfADroppedCopy` |
+| `--load-id X --replace X` while X is not live counted as no replacement | Fixed where the table has the load with deleted rows: the client's request decides. `replacementOfAnIdThatIsNotLiveRevivesNoRow`. Open after a swap by `CREATE TABLE AS`, whose copy is then no target and has no deleted rows of its own. |
+| A copy with deleted rows was compared with its sources' files only while it was live | Fixed for a copy whose times overlap the new load. `overwriteRevivesNoRowOfADroppedCopy`. The first version compared all copies, and so refused the overwrite of another day behind a reused staging table. |
 | Once the source of a copy is purged, nothing shows that it had deleted rows | Open: `overwriteOfACopyRevivesNoRowAfterItsSourceIsPurged` is an expected failure. Refusing every overwrite of such a copy would stop corrections in each swapped table. The copy must store whether its sources had deleted rows. |
 
 The tester's scripts show the first two without the fix; the tests were not run without it. Seen once each and not repeated: an overwrite revived a `COPY` of 0.2.0 that was erased and dropped; a self-replacement before

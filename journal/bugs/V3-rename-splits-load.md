@@ -22,3 +22,6 @@ so the key of their meeting needs the table. `shardsOnBothSidesOfASwapFailAtOnce
 
 A model, as a tester of this fix, found two gaps. `ROLLBACK TO` released the names of loads that it kept, so a swap still divided a transaction's rows. And `DISCARD TEMP` kept the name of a dropped table, which gave `40001`.
 `rollbackToASavepointKeepsTheNamesOfEarlierLoads` and `discardReleasesTheNameOfATemporaryTable` cover them; the tester's scripts show the defects, and the tests were not run without the fixes.
+
+The first correction kept every name of a kept load, also one that a rename after the savepoint had given it, so a later `INSERT` went to the wrong table. Another tester found that. A savepoint now stores the names, and
+`rollbackToASavepointReleasesTheNamesOfUndoneRenames` covers it.

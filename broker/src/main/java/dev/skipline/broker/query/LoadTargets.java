@@ -28,6 +28,17 @@ public final class LoadTargets {
    */
   record Key(RelationName name, List<String> searchPath) {}
 
+  /** The names at a savepoint. */
+  public static final class Mark {
+    public static final Mark START = new Mark(Map.of());
+
+    private final Map<Key, TableSchema> tables;
+
+    private Mark(Map<Key, TableSchema> tables) {
+      this.tables = tables;
+    }
+  }
+
   private final Map<Key, TableSchema> tables = new HashMap<>();
   private final Predicate<Long> hasPendingLoad;
 
@@ -105,8 +116,17 @@ public final class LoadTargets {
     return table != null && table.schema().id() == original.id() ? table.schema() : null;
   }
 
-  /** Call after a rollback, which may have undone the DDL that gave a name its meaning. */
-  public void releaseEndedLoads(Predicate<Long> hasAddedRows) {
-    tables.values().removeIf(table -> !hasAddedRows.test(table.id()));
+  public void releaseTables(List<Long> tableIds) {
+    tables.values().removeIf(table -> tableIds.contains(table.id()));
+  }
+
+  public Mark createMark() {
+    return new Mark(Map.copyOf(tables));
+  }
+
+  /** A rollback keeps the loads before its savepoint, and undoes the later DDL. */
+  public void restoreMark(Mark mark) {
+    tables.clear();
+    tables.putAll(mark.tables);
   }
 }

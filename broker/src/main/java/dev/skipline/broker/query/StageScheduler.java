@@ -132,8 +132,9 @@ final class StageScheduler {
   ExecutablePlan runStages(Plan bound, PlanContext context, MemoryBudget memory) {
     if (context.hasSecurityBarrier()) {
       SecurityBarriers.streamTestedScans(bound)
-          .forEach(scan ->
-              query.getRowReadLimit().exemptTable(context.getTable(scan.table()).schema().id()));
+          .map(scan -> context.getTable(scan.table()).schema().id())
+          .filter(context::isHiddenTable)
+          .forEach(query.getRowReadLimit()::exemptTable);
     }
     StagedPlan plan = new StagedPlan(bound, context);
     Map<Integer, MemoryBudget> budgetsByStage = new HashMap<>();

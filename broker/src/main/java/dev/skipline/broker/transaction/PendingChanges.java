@@ -83,11 +83,6 @@ final class PendingChanges {
     return loadsByTable.containsKey(tableId);
   }
 
-  /** Whether the transaction has added rows to the table, in a pending or a staged load. */
-  boolean hasAddedRows(long tableId) {
-    return hasLoad(tableId) || stagedLoads.stream().anyMatch(load -> load.tableId == tableId);
-  }
-
   boolean hasLoads() {
     return !loadsByTable.isEmpty();
   }

@@ -73,7 +73,10 @@ public final class Transaction {
   }
 
   private record Savepoint(
-      SettingState settings, PendingChanges.Mark changes, long cursorDeclarationCount) {}
+      SettingState settings,
+      PendingChanges.Mark changes,
+      LoadTargets.Mark targets,
+      long cursorDeclarationCount) {}
 
   private final SessionCursors cursors;
   private Settings defaults;
@@ -279,7 +282,7 @@ public final class Transaction {
         Long.MAX_VALUE,
         () ->
             tableIds.forEach(id -> database.changeSchema(new SchemaChange.DropTable(id), context)));
-    loadTargets.releaseEndedLoads(id -> !tableIds.contains(id));
+    loadTargets.releaseTables(tableIds);
   }
 
   /** Lets the next snapshot include the pending definition. */
@@ -480,7 +483,7 @@ public final class Transaction {
     hasMetadataChange = false;
     hasSavepointFailure = false;
     releaseSnapshot();
-    discardChanges(PendingChanges.Mark.START);
+    discardChanges(PendingChanges.Mark.START, LoadTargets.Mark.START);
   }
 
   private void releaseSnapshot() {
@@ -497,7 +500,7 @@ public final class Transaction {
     }
     status = TransactionStatus.FAILED;
     if (savepoints.getCount() == 0) {
-      discardChanges(PendingChanges.Mark.START);
+      discardChanges(PendingChanges.Mark.START, LoadTargets.Mark.START);
     }
   }
 
@@ -537,7 +540,12 @@ public final class Transaction {
   public void createSavepoint(String name) {
     checkAllowsSavepoints();
     savepoints.addSavepoint(
-        name, new Savepoint(settings, changes.createMark(), cursors.getDeclarationCount()));
+        name,
+        new Savepoint(
+            settings,
+            changes.createMark(),
+            loadTargets.createMark(),
+            cursors.getDeclarationCount()));
   }
 
   public void releaseSavepoint(String name) {
@@ -555,7 +563,7 @@ public final class Transaction {
     Savepoint savepoint = savepoints.getState(name);
     // The flag stays set if the changes after the savepoint cannot be discarded.
     hasSavepointFailure = true;
-    discardChanges(savepoint.changes);
+    discardChanges(savepoint.changes, savepoint.targets);
     hasSavepointFailure = false;
     savepoints.removeLaterSavepoints(name);
     cursors.closeLaterCursors(savepoint.cursorDeclarationCount);
@@ -573,13 +581,14 @@ public final class Transaction {
         new Savepoint(
             saved.settings.recordFailedLoads(attempts, retained),
             saved.changes,
+            saved.targets,
             saved.cursorDeclarationCount));
   }
 
-  private void discardChanges(PendingChanges.Mark mark) {
+  private void discardChanges(PendingChanges.Mark mark, LoadTargets.Mark targets) {
     insertTargets.clear();
     List<LoadSettings> attempts = new ArrayList<>(changes.rollBackChanges(mark));
-    loadTargets.releaseEndedLoads(changes::hasAddedRows);
+    loadTargets.restoreMark(targets);
     List<LoadSettings> kept = changes.listLoadSettings();
     if (attemptedLoad != null) {
       // A kept load continues after the failure of a statement with its settings.

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a retry or a replacement from bringing back removed rows. It applies to a load that has a
@@ -161,7 +162,9 @@ final class RevivalCheck {
     targetSet.addAll(targets);
     List<LoadRecord> comparedLoads =
         loads.stream()
-            .filter(other -> targetSet.contains(other) || (isReplacement && other.hasDeletedRows()))
+            .filter(other ->
+                targetSet.contains(other)
+                    || (isReplacement && other.hasDeletedRows() && overlapsTimes(other, load)))
             .toList();
     for (SourceLoads sources : SourceLoads.findSources(state, comparedLoads)) {
       List<LoadRecord> copies =
@@ -190,6 +193,17 @@ final class RevivalCheck {
           "and the new content cannot be compared with it, since one of them is the result of a"
               + " query or lacks a digest of each file");
     }
+  }
+
+  /** A reused staging table is the source of many copies, which only their times tell apart. */
+  private static boolean overlapsTimes(LoadRecord other, Commit.NewLoad load) {
+    return !isEarlier(other.origin(), load.origin()) && !isEarlier(load.origin(), other.origin());
+  }
+
+  private static boolean isEarlier(@Nullable LoadOrigin first, @Nullable LoadOrigin second) {
+    Long lastTime = first == null ? null : first.lastTime();
+    Long firstTime = second == null ? null : second.firstTime();
+    return lastTime != null && firstTime != null && lastTime < firstTime;
   }
 
   /** Rows that are present do not return, whatever was deleted from another load of their file. */

@@ -359,6 +359,19 @@ class NameResolutionTest {
   }
 
   @Test
+  void rollbackToASavepointReleasesTheNamesOfUndoneRenames() throws Exception {
+    executeSql(admin, "CREATE TABLE plain (id int); CREATE TABLE first (id int)");
+    executeSql(
+        admin,
+        """
+        BEGIN; INSERT INTO first VALUES (1); SAVEPOINT s;
+        DROP TABLE plain; ALTER TABLE first RENAME TO plain; INSERT INTO plain VALUES (9);
+        ROLLBACK TO s; INSERT INTO plain VALUES (2); COMMIT
+        """);
+    assertThat(queryRows(admin, "SELECT * FROM first, plain")).containsExactly("1|2");
+  }
+
+  @Test
   void discardReleasesTheNameOfATemporaryTable() throws Exception {
     try (Connection session = cluster.connect()) {
       String load = "CREATE TEMP TABLE scratch (id int); INSERT INTO scratch VALUES ";

@@ -309,7 +309,8 @@ class NamespaceClientTest {
 
     executeSql(
         "RESTORE REMOVAL "
-            + queryRows("SELECT removal_id FROM system.removals WHERE column_name = 'note'")
+            + queryRows(
+                    "SELECT removal_id FROM system.removals WHERE table_name = 'raw.rated' AND column_name = 'note'")
                 .getFirst());
     assertThat(queryRows(sql)).containsExactly("kept|1", "null|3");
     restoreLastRemoval("raw.rated");

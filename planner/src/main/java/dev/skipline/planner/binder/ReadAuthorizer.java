@@ -28,6 +28,11 @@ record ReadAuthorizer(BindContext context, Rights reader) {
     }
     if (exposesHiddenData(relation, object)) {
       context.markHiddenRead();
+      if (relation instanceof NamedRelation.Stored stored) {
+        context.plans.markHiddenTable(stored.table().schema().id());
+      } else if (relation instanceof NamedRelation.MaterializedView view) {
+        context.plans.markHiddenTable(view.table().schema().id());
+      }
     }
     Relation bound = RelationBinder.bindRelation(relation, reader, context);
     if (reader.hasPrivilege(object, ObjectPrivilege.SELECT)) {

@@ -41,6 +41,7 @@ public final class PlanContext {
   private final Set<BitSet> oversizedOutputs = new HashSet<>();
   private final Set<BitSet> failedLookupOutputs = new HashSet<>();
   private final Map<Integer, Long> foreignKeyLimits = new HashMap<>();
+  private final Set<Long> hiddenTableIds = new HashSet<>();
   private int nextColumnId;
   private boolean hasSecurityBarrier;
 
@@ -55,6 +56,15 @@ public final class PlanContext {
 
   public ExpressionFactory getFactory() {
     return factory;
+  }
+
+  /** Records a table that a view reads, and that the session may not read in full. */
+  public void markHiddenTable(long tableId) {
+    hiddenTableIds.add(tableId);
+  }
+
+  public boolean isHiddenTable(long tableId) {
+    return hiddenTableIds.contains(tableId);
   }
 
   public void markSecurityBarrier() {
