@@ -320,9 +320,8 @@ class AccessControlTest {
                   limited, "SELECT sum(id) FROM mart.plain LEFT JOIN mart.computed USING (id)"))
           .isEqualTo("53400");
       cluster.executeSql(
-          "CREATE VIEW mart.joined AS SELECT plain.id FROM mart.plain LEFT JOIN raw.calls USING (id); GRANT SELECT ON mart.joined TO lim");
-      assertThat(describeOutcome(limited, "SELECT sum(id * 2) FROM mart.joined"))
-          .isEqualTo("53400");
+          "CREATE VIEW mart.mixed AS SELECT plain.id FROM mart.plain LEFT JOIN raw.calls USING (id); GRANT SELECT ON mart.mixed TO lim");
+      assertThat(describeOutcome(limited, "SELECT sum(id * 2) FROM mart.mixed")).isEqualTo("53400");
       cluster.executeSql("DROP TABLE mart.plain CASCADE");
       assertThat(describeOutcome(limited, "SELECT id FROM mart.masked WHERE id > 0"))
           .isEqualTo("53400");
