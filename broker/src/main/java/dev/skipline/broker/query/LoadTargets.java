@@ -26,17 +26,11 @@ public final class LoadTargets {
    *
    * @param searchPath with absent schemas; empty for a qualified name
    */
-  record Key(RelationName name, List<String> searchPath) {}
+  public record Key(RelationName name, List<String> searchPath) {}
 
-  /** The names at a savepoint. */
-  public static final class Mark {
+  /** The names at a savepoint. Equal marks let equal savepoints share one entry of the stack. */
+  public record Mark(Map<Key, TableSchema> tables) {
     public static final Mark START = new Mark(Map.of());
-
-    private final Map<Key, TableSchema> tables;
-
-    private Mark(Map<Key, TableSchema> tables) {
-      this.tables = tables;
-    }
   }
 
   private final Map<Key, TableSchema> tables = new HashMap<>();
