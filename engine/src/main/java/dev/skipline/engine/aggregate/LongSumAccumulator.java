@@ -1,5 +1,6 @@
 package dev.skipline.engine.aggregate;
 
+import org.jspecify.annotations.Nullable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -73,10 +74,30 @@ final class LongSumAccumulator implements Accumulator {
   public void addValues(int[] groupIds, Batch batch) {
     long[] values = Accumulator.getLongs(batch, 0);
     boolean[] nulls = batch.getColumn(0).nulls();
-    for (int row = 0; row < batch.rowCount(); row++) {
-      long count = nulls != null && nulls[row] ? 0 : 1;
-      addSum(groupIds[row], count, values[row] & -count);
+    int rowCount = batch.rowCount();
+    for (int row = addUntilOverflow(groupIds, values, nulls, 0, rowCount);
+        row < rowCount;
+        row = addUntilOverflow(groupIds, values, nulls, row + 1, rowCount)) {
+      addSum(groupIds[row], 1, values[row]);
     }
+  }
+
+  /** Returns the first row that it has not added. Its loop has no call, and so spills nothing. */
+  private int addUntilOverflow(
+      int[] groupIds, long[] values, boolean @Nullable [] nulls, int from, int to) {
+    long[] words = states;
+    for (int row = from; row < to; row++) {
+      int index = 2 * groupIds[row];
+      long count = nulls != null && nulls[row] ? 0 : 1;
+      long value = values[row] & -count;
+      long sum = words[index + 1] + value;
+      if (((words[index + 1] ^ sum) & (value ^ sum)) < 0) {
+        return row;
+      }
+      words[index] += count;
+      words[index + 1] = sum;
+    }
+    return to;
   }
 
   @Override
@@ -99,10 +120,29 @@ final class LongSumAccumulator implements Accumulator {
     long[] counts = Accumulator.getLongs(partials, 0);
     long[] lows = Accumulator.getLongs(partials, 1);
     long[] highs = Accumulator.getLongs(partials, 2);
-    for (int row = 0; row < partials.rowCount(); row++) {
+    int rowCount = partials.rowCount();
+    for (int row = mergeUntilOverflow(groupIds, counts, lows, highs, 0, rowCount);
+        row < rowCount;
+        row = mergeUntilOverflow(groupIds, counts, lows, highs, row + 1, rowCount)) {
       addSum(groupIds[row], counts[row], lows[row]);
       addHighWord(groupIds[row], highs[row]);
     }
+  }
+
+  /** Like {@link #addUntilOverflow}; it also stops at a state with a high word. */
+  private int mergeUntilOverflow(
+      int[] groupIds, long[] counts, long[] lows, long[] highs, int from, int to) {
+    long[] words = states;
+    for (int row = from; row < to; row++) {
+      int index = 2 * groupIds[row];
+      long sum = words[index + 1] + lows[row];
+      if ((((words[index + 1] ^ sum) & (lows[row] ^ sum)) >>> 63 | highs[row]) != 0) {
+        return row;
+      }
+      words[index] += counts[row];
+      words[index + 1] = sum;
+    }
+    return to;
   }
 
   private void addSum(int group, long count, long value) {

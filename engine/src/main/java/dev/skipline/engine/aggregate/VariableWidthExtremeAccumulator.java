@@ -1,5 +1,10 @@
 package dev.skipline.engine.aggregate;
 
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.core.vector.UnboxedIntervals;
+import dev.skipline.core.vector.UnboxedDecimals;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.ByteWords;
@@ -37,10 +42,41 @@ final class VariableWidthExtremeAccumulator implements Accumulator {
       addTexts(groupIds, text, batch.rowCount());
       return;
     }
+    long[] keys = bounds.length <= batch.rowCount() ? findUnboxedKeys(values) : null;
+    if (keys != null) {
+      addExtremeRows(groupIds, values, keys, batch.rowCount());
+      return;
+    }
     for (int row = 0; row < batch.rowCount(); row++) {
       if (!values.isNull(row)) {
         addValue(groupIds[row], values, row);
       }
+    }
+  }
+
+  /** Returns longs in the order of {@code values}, or null if finding them would box a value. */
+  private static long @Nullable [] findUnboxedKeys(Vector values) {
+    UnboxedDecimals decimals = UnboxedDecimals.find(values);
+    UnboxedIntervals intervals = UnboxedIntervals.find(values);
+    return decimals != null
+        ? decimals.alignScales(values.size())
+        : intervals == null ? null : intervals.micros();
+  }
+
+  /** Boxes only the first extreme row of each group. */
+  private void addExtremeRows(int[] groupIds, Vector values, long[] keys, int rowCount) {
+    long inversion = sign >> 1;
+    int[] rowsByGroup = Vectors.repeatValue(-1, bounds.length);
+    for (int row = 0; row < rowCount; row++) {
+      int best = rowsByGroup[groupIds[row]];
+      if ((best < 0 || (keys[row] ^ inversion) > (keys[best] ^ inversion)) && !values.isNull(row)) {
+        rowsByGroup[groupIds[row]] = row;
+      }
+    }
+    int[] rows = Arrays.stream(rowsByGroup).filter(row -> row >= 0).toArray();
+    Vector selected = values.selectRows(rows, rows.length);
+    for (int index = 0; index < rows.length; index++) {
+      addValue(groupIds[rows[index]], selected, index);
     }
   }
 

@@ -17,6 +17,7 @@ final class OffsetKernels {
   static final int FIELD_BITS = 17;
 
   static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+  private static final int MAX_BRANCHING_SLOTS = 2048;
   private static final int COUNT_SHIFT = 24;
   private static final int STRIP_ROWS = INT_LANES << (COUNT_SHIFT - FIELD_BITS);
 
@@ -188,7 +189,12 @@ final class OffsetKernels {
   /** Raises each state to the greatest {@code step * offset + addend} of its rows. */
   static void keepGreatest(
       int[] slots, int[] offsets, int count, long step, long addend, long[] states) {
-    for (int i = 0; i < count; i++) {
+    // Among many slots, each has few rows, of which an unpredictable share raises it.
+    for (int i = 0; states.length > MAX_BRANCHING_SLOTS && i < count; i++) {
+      int slot = slots[i] & (states.length - 1);
+      states[slot] = Math.max(states[slot], step * offsets[i] + addend);
+    }
+    for (int i = 0; states.length <= MAX_BRANCHING_SLOTS && i < count; i++) {
       long key = step * offsets[i] + addend;
       if (key > states[slots[i] & (states.length - 1)]) {
         states[slots[i] & (states.length - 1)] = key;

@@ -1,5 +1,9 @@
 package dev.skipline.engine.group;
 
+import jdk.incubator.vector.VectorOperators;
+import dev.skipline.storage.encoding.Species;
+import jdk.incubator.vector.VectorSpecies;
+import jdk.incubator.vector.LongVector;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -17,6 +21,24 @@ final class PackedKeyTable {
 
   /** The slot words that stay in the L2 cache. */
   private static final int MAX_CACHED_WORDS = 1 << 17;
+
+  /** Smaller tables are in the L1 cache. */
+  private static final int MIN_PREFETCHED_WORDS = 1 << 13;
+
+  /** A table for fewer key words is at most a quarter full, and any other at most half. */
+  private static final int MAX_SPARSE_KEY_WORDS = 1 << 12;
+
+  /**
+   * An insertion compares a <i>window</i> of consecutive words at once, so that neither a collision
+   * nor a new key is a branch miss. A wider one would read more cache lines.
+   */
+  private static final VectorSpecies<Long> WINDOW =
+      Species.LONG_LANES >= 4 ? LongVector.SPECIES_256 : LongVector.SPECIES_128;
+
+  private static final int WINDOW_WORDS = WINDOW.length();
+
+  /** All bits are set in the second word of each two-word slot. */
+  private static final long[] SECOND_WORDS = {0, -1, 0, -1};
 
   private static final int[] ALL_ROWS = Vectors.createSequence(0, BLOCK_ROWS);
 
@@ -45,6 +67,9 @@ final class PackedKeyTable {
 
   /** Each row's difference from the key in its first slot. */
   private long[] differences = {};
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchWindows}. */
+  long prefetchedBits;
 
   PackedKeyTable(int width, int idBitCount, MemoryReservation memory) {
     this.width = width;
@@ -95,7 +120,10 @@ final class PackedKeyTable {
       return;
     }
     findFirstIndexes(input, count);
-    boolean skipsLookup = insert && hadManyNewKeys && slots.length <= MAX_CACHED_WORDS;
+    boolean skipsLookup = insert && hadManyNewKeys && (width <= 2 || slots.length <= MAX_CACHED_WORDS);
+    if (skipsLookup && slots.length >= MIN_PREFETCHED_WORDS) {
+      prefetchWindows(count);
+    }
     int remainingCount = skipsLookup ? count : findInFirstSlots(input, count, ids, offset);
     int[] rows = skipsLookup ? ALL_ROWS : missingRows;
     int oldKeyCount = keyCount;
@@ -134,6 +162,20 @@ final class PackedKeyTable {
     for (int i = 0; i < count; i++) {
       indexes[i] = stride * (int) (hashes[i] >>> shift);
     }
+  }
+
+  /** Loads the first window of each row, in a loop whose cache misses overlap. */
+  private void prefetchWindows(int count) {
+    long[] table = slots;
+    int[] indexes = firstIndexes;
+    int lastOffset = slotWidth * WINDOW_WORDS - 1;
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |=
+          table[indexes[i] & (table.length - 1)]
+              | table[(indexes[i] + lastOffset) & (table.length - 1)];
+    }
+    prefetchedBits = bits;
   }
 
   /**
@@ -222,21 +264,29 @@ final class PackedKeyTable {
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       long key = input[row];
-      for (int index = indexes[row]; ; index++) {
-        long entry = table[index & (table.length - 1)];
-        if (entry == 0) {
-          table[index & (table.length - 1)] = key + nextId + 1;
-          keyWords[nextId] = key;
-          ids[offset + row] = nextId++;
-          break;
-        }
-        if ((entry & ~mask) == key) {
-          ids[offset + row] = (int) (entry & mask) - 1;
-          break;
-        }
+      int index = indexes[row];
+      if (index <= table.length - WINDOW_WORDS) {
+        LongVector window = LongVector.fromArray(WINDOW, table, index);
+        long stops = window.and(~mask).eq(key).or(window.eq(0)).toLong();
+        index += Long.numberOfTrailingZeros(stops | 1 << WINDOW_WORDS);
       }
+      long entry = table[index & (table.length - 1)];
+      while (!isMatchOrEmpty(entry & mask, (entry & ~mask) ^ key)) {
+        entry = table[++index & (table.length - 1)];
+      }
+      long newMask = ((entry & mask) - 1) >> 63;
+      entry |= (key + nextId + 1) & newMask;
+      table[index & (table.length - 1)] = entry;
+      keyWords[nextId] = key;
+      nextId -= (int) newMask;
+      ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
+  }
+
+  /** Whether {@code idBits} or {@code keyDifference} is 0, with one branch. */
+  private static boolean isMatchOrEmpty(long idBits, long keyDifference) {
+    return (keyDifference & (-idBits >> 63)) == 0;
   }
 
   private void addWideKeys(
@@ -247,25 +297,38 @@ final class PackedKeyTable {
     int[] indexes = firstIndexes;
     long mask = idMask;
     int nextId = keyCount;
+    LongVector secondLanes = LongVector.fromArray(WINDOW, SECOND_WORDS, 0);
+    LongVector keyBits = secondLanes.or(~mask);
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       long first = firstWords[row];
       long second = secondWords[row];
-      for (int index = indexes[row]; ; index = (index + 2) & (table.length - 1)) {
-        long entry = table[index];
-        if (entry == 0) {
-          table[index] = first + nextId + 1;
-          table[index + 1] = second;
-          firstKeyWords[nextId] = first;
-          secondKeyWords[nextId] = second;
-          ids[offset + row] = nextId++;
-          break;
-        }
-        if ((((entry & ~mask) ^ first) | (table[index + 1] ^ second)) == 0) {
-          ids[offset + row] = (int) (entry & mask) - 1;
-          break;
-        }
+      int index = indexes[row];
+      if (index <= table.length - 2 * WINDOW_WORDS) {
+        LongVector key = secondLanes.and(first ^ second).lanewise(VectorOperators.XOR, first);
+        LongVector low = LongVector.fromArray(WINDOW, table, index);
+        LongVector high = LongVector.fromArray(WINDOW, table, index + WINDOW_WORDS);
+        long equal =
+            low.and(keyBits).eq(key).toLong() | high.and(keyBits).eq(key).toLong() << WINDOW_WORDS;
+        long empty = low.eq(0).toLong() | high.eq(0).toLong() << WINDOW_WORDS;
+        long stops = ((equal & equal >>> 1) | empty) & 0x55;
+        index += Long.numberOfTrailingZeros(stops | 1 << 2 * WINDOW_WORDS);
       }
+      index &= table.length - 1;
+      long entry = table[index];
+      while (!isMatchOrEmpty(
+          entry & mask, ((entry & ~mask) ^ first) | (table[index + 1] ^ second))) {
+        index = (index + 2) & (table.length - 1);
+        entry = table[index];
+      }
+      long newMask = ((entry & mask) - 1) >> 63;
+      entry |= (first + nextId + 1) & newMask;
+      table[index] = entry;
+      table[index + 1] = second;
+      firstKeyWords[nextId] = first;
+      secondKeyWords[nextId] = second;
+      nextId -= (int) newMask;
+      ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
   }
@@ -312,8 +375,7 @@ final class PackedKeyTable {
     for (int word = 0; word < width && keys[word].length < capacity; word++) {
       keys[word] = memory.growArray(keys[word], capacity);
     }
-    // A table that fits the CPU cache stays sparser, since each collision is a branch miss.
-    long minSlots = (capacity < (1 << 14) / slotWidth ? 4L : 2L) * capacity + 1;
+    long minSlots = (capacity < MAX_SPARSE_KEY_WORDS / slotWidth ? 4L : 2L) * capacity + 1;
     if (appendsOnly || slots.length >= minSlots * slotWidth) {
       return;
     }

@@ -217,9 +217,9 @@ public final class KeyedAggregation implements AutoCloseable {
     private final Deque<Batch> batches = new ArrayDeque<>();
     private boolean isClosed;
 
-    /** Null unless the key of the index is a group key, and the aggregates allow it. */
+    /** Null unless the key of the index is a group key. */
     private final @Nullable RunAggregator runs =
-        keyed.groups().keys().contains(keyed.key()) && RunAggregator.supportsInputs(aggregator)
+        keyed.groups().keys().contains(keyed.key())
             ? new RunAggregator(aggregator, reader)
             : null;
 

@@ -1,5 +1,8 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.filter.FilterTranslator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
@@ -28,6 +31,9 @@ final class RunAggregator {
   /** No sum of a block's values of this many bits overflows. */
   private static final int MAX_SUMMED_BITS = 49;
 
+  /** The inputs of one FILTER, which have their own pass over the rows that it keeps. */
+  private record InputSet(@Nullable ChunkFilter filter, List<ChunkInput> inputs) {}
+
   private final Aggregator aggregator;
   private final List<ChunkExpression> keys;
 
@@ -38,7 +44,7 @@ final class RunAggregator {
   private final @Nullable Vector[] internedValues;
 
   private final @Nullable Object[] dictionaryKeys;
-  private final List<ChunkInput> inputs = new ArrayList<>();
+  private final Map<Expression, InputSet> inputSets = new LinkedHashMap<>();
   private final BlockSplitter splitter;
 
   private final ScratchArrays scratchArrays = new ScratchArrays();
@@ -61,17 +67,23 @@ final class RunAggregator {
     dictionaryKeys = new Object[keys.size()];
     codesByKey = new int[keys.size()][CAPACITY];
     List<ChunkExpression> expressions = new ArrayList<>(keys);
-    for (AggregateInput input : aggregator.getInputs()) {
-      inputs.add(ChunkInput.compile(aggregator, inputs.size(), input, reader));
-      expressions.addAll(inputs.getLast().values());
+    // The unfiltered pass creates the groups, even if it has no input.
+    inputSets.put(Expression.TRUE, new InputSet(null, new ArrayList<>()));
+    List<AggregateInput> inputs = aggregator.getInputs();
+    for (int index = 0; index < inputs.size(); index++) {
+      ChunkInput input = ChunkInput.compile(aggregator, index, inputs.get(index), reader);
+      inputSets
+          .computeIfAbsent(
+              inputs.get(index).filter(),
+              predicate ->
+                  new InputSet(
+                      new ChunkFilter(FilterTranslator.translate(predicate), reader),
+                      new ArrayList<>()))
+          .inputs
+          .add(input);
+      expressions.addAll(input.values());
     }
     splitter = BlockSplitter.forBufferedExpressions(expressions);
-  }
-
-  /** Whether no aggregate has a FILTER. */
-  static boolean supportsInputs(Aggregator aggregator) {
-    return aggregator.getInputs().stream()
-        .allMatch(input -> input.filter().equals(Expression.TRUE));
   }
 
   /** Must follow {@link Aggregator#clearGroups}, which drops the interned values. */
@@ -91,11 +103,26 @@ final class RunAggregator {
         internedValues[key] = aggregator.internKeyValues(key, mapped.dictionary());
       }
     }
-    inputs.forEach(input -> input.values().forEach(value -> value.prepareChunk(rowCount)));
-    selection.forEachBlock(splitter, this::addBlock);
+    for (InputSet inputSet : inputSets.values()) {
+      RowSelection matches = selection;
+      if (inputSet.filter != null) {
+        matches = selection.getScratch();
+        matches.copyPages(selection, inputSet.filter.prunePages(selection.getPages()));
+        inputSet.filter.retainMatches(matches);
+      }
+      if (!matches.isEmpty()) {
+        addPass(matches, inputSet.inputs);
+      }
+    }
   }
 
-  private void addBlock(RowBlock block) {
+  private void addPass(RowSelection rows, List<ChunkInput> inputs) {
+    int rowCount = rows.countRows();
+    inputs.forEach(input -> input.values().forEach(value -> value.prepareChunk(rowCount)));
+    rows.forEachBlock(splitter, block -> addBlock(block, inputs));
+  }
+
+  private void addBlock(RowBlock block, List<ChunkInput> inputs) {
     int runCount = assignRuns(block);
     runLengths[0] = lastRows[0] + 1L;
     for (int run = 1; run < runCount; run++) {
