@@ -1,5 +1,7 @@
 package dev.skipline.engine.aggregate;
 
+import dev.skipline.core.vector.BatchCursor;
+import org.jspecify.annotations.Nullable;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
@@ -150,6 +152,16 @@ public final class Aggregator implements AutoCloseable {
     }
   }
 
+  /** Like {@link #addInput}, for a caller that has no {@link ScratchArrays} of its own. */
+  public void addInputWithScratch(IntFunction<Vector> columns, int rowCount) {
+    runWithScratch(() -> addInput(columns, rowCount));
+  }
+
+  /** The same for {@link #mergePartial} of a batch that is not packed. */
+  public void mergePartialWithScratch(Batch partial) {
+    runWithScratch(() -> mergePartial(partial));
+  }
+
   /** Whether {@link #buildRowPartials} can be called. */
   public boolean hasRowStates() {
     return !mergesInput
@@ -280,7 +292,7 @@ public final class Aggregator implements AutoCloseable {
     return buildPartialBatches(Vectors.MAX_OUTPUT_ROWS);
   }
 
-  List<Batch> buildPartialBatches(int maxBatchRows) {
+  public List<Batch> buildPartialBatches(int maxBatchRows) {
     return buildBatches(true, List.of(), maxBatchRows);
   }
 
@@ -337,6 +349,30 @@ public final class Aggregator implements AutoCloseable {
   /** Like {@link #buildFinalBatches}; {@code visitor} may retain only the bytes of strings. */
   void visitFinalBatches(Consumer<Batch> visitor) {
     visitBatches(false, prepareResults(), TRANSIENT_BATCH_ROWS, visitor);
+  }
+
+  /**
+   * Like {@link #visitFinalBatches}. A batch is valid until the next read, and the cursor until any
+   * other method is called.
+   */
+  BatchCursor openTransientResults() {
+    List<Integer> resultCalls = prepareResults();
+    return new BatchCursor() {
+      private int nextGroup;
+      private @Nullable Batch batch;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        batch = null;
+        if (nextGroup < getGroupCount()) {
+          Cancellation.checkCurrent();
+          runWithScratch(
+              () -> batch = buildBatch(false, resultCalls, nextGroup, TRANSIENT_BATCH_ROWS));
+          nextGroup += TRANSIENT_BATCH_ROWS;
+        }
+        return batch;
+      }
+    };
   }
 
   /** Visits the keys, optionally the states, and then the results of {@code resultCalls}. */

@@ -1,5 +1,6 @@
 package dev.skipline.engine.aggregate;
 
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.vector.Batch;
@@ -42,6 +43,18 @@ public final class GroupFilter {
     List<Batch> results = new ArrayList<>();
     groups.visitFinalBatches(batch -> addMatches(batch, results));
     return results;
+  }
+
+  /**
+   * Returns the matching ones of the final groups of {@code groups}.
+   *
+   * @param isTransient whether a batch need only be valid until the next read, and the cursor only
+   *     until {@code groups} changes
+   */
+  public BatchCursor openMatches(Aggregator groups, boolean isTransient) {
+    return isTransient && acceptsAll()
+        ? groups.openTransientResults()
+        : BatchCursor.of(buildMatches(groups));
   }
 
   private void addMatches(Batch batch, List<Batch> results) {

@@ -152,6 +152,14 @@ public final class PartialMerger implements AutoCloseable {
   }
 
   /**
+   * Returns all final groups as {@link Aggregator#openTransientResults} does. Requires that they are
+   * not {@link #isPartitioned}.
+   */
+  public BatchCursor openTransientResults() {
+    return aggregator.openTransientResults();
+  }
+
+  /**
    * If the result of {@link #buildFinalBatches} may exceed {@code maxBytes}, returns a cursor that
    * builds it one partition at a time and outlives this merger. Otherwise returns null.
    */

@@ -1,5 +1,7 @@
 package dev.skipline.engine.exchange;
 
+import dev.skipline.engine.plan.GroupSelection;
+import org.jspecify.annotations.Nullable;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.Batch;
@@ -20,19 +22,38 @@ final class BucketMerger implements AutoCloseable {
   private final GroupMerge merge;
   private final PartialMerger merger;
 
-  BucketMerger(GroupMerge merge, MemoryBudget budget) {
+  private final boolean isTransient;
+
+  /** {@code isTransient} is {@link Fragment#aggregatesInput}. */
+  BucketMerger(GroupMerge merge, boolean isTransient, MemoryBudget budget) {
+    this.isTransient = isTransient;
     this.merge = merge;
     merger = new PartialMerger(merge.groups(), budget);
   }
 
   /**
    * Merges the unread cells of the buckets from {@code firstBucket} to before {@code endBucket}.
+   * The result must be closed before further cells are added.
    *
    * @param resultMemory charged for the final groups
    */
   BatchCursor mergeBuckets(
       CellReader reader, int firstBucket, int endBucket, MemoryBudget resultMemory) {
     addCells(reader, firstBucket, endBucket, Long.MAX_VALUE);
+    if (isTransient && merge.selection().equals(GroupSelection.ALL) && !merger.isPartitioned()) {
+      BatchCursor groups = merger.openTransientResults();
+      return new BatchCursor() {
+        @Override
+        public @Nullable Batch readBatch() {
+          return groups.readBatch();
+        }
+
+        @Override
+        public void close() {
+          merger.clearGroups();
+        }
+      };
+    }
     List<Batch> batches = merger.buildFinalBatches(merge.selection(), Cancellation::checkCurrent);
     merger.clearGroups();
     return new ChargedCursor(batches, resultMemory);

@@ -1,5 +1,6 @@
 package dev.skipline.engine.exchange;
 
+import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.skipline.core.expression.Expression;
@@ -56,6 +57,27 @@ public record Fragment(
       plan = plan.getInputs().getFirst();
     }
     return findInputIndex(plan);
+  }
+
+  /**
+   * Whether an aggregation consumes each batch of the only input before the next is read, so that
+   * the batches may reuse their arrays.
+   */
+  public boolean aggregatesInput() {
+    List<Plan> operators = new ArrayList<>();
+    for (Plan root : List.of(taskPlan, bucketPlan)) {
+      Plan plan = root;
+      for (; plan.getInputs().size() == 1; plan = plan.getInputs().getFirst()) {
+        operators.add(plan);
+      }
+      if (findInputIndex(plan) != 0) {
+        return false;
+      }
+    }
+    operators.removeIf(plan -> plan instanceof Plan.Selection || plan instanceof Plan.Project);
+    return !operators.isEmpty()
+        && (operators.getLast() instanceof Plan.Aggregate
+            || operators.getLast() instanceof Plan.PartialAggregate);
   }
 
   /** Returns the size of the literal rows, which each run of {@code bucketPlan} hashes anew. */

@@ -125,7 +125,7 @@ final class AggregateCursor extends ChainedCursor {
         if (evaluator == null) {
           aggregator.mergePartial(batch);
         } else {
-          aggregator.addInput(evaluator.evaluateBatch(batch)::getColumn, batch.rowCount());
+          aggregator.addInputWithScratch(evaluator.evaluateBatch(batch)::getColumn, batch.rowCount());
         }
         if (mayFinish
             && aggregator.getGroupCount() >= MAX_TABLE_GROUPS

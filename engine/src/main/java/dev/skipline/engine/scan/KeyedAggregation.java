@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -24,11 +25,9 @@ import dev.skipline.storage.io.DiskWaitListener;
 import dev.skipline.storage.part.KeyHash;
 import dev.skipline.storage.segment.ReadPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,9 +186,13 @@ public final class KeyedAggregation implements AutoCloseable {
     }
   }
 
-  /** Returns one thread's share of the result. */
-  public BatchCursor openCursor() {
-    return new RangeCursor();
+  /**
+   * Returns one thread's share of the result.
+   *
+   * @param isTransient whether a batch need only be valid until the next read
+   */
+  public BatchCursor openCursor(boolean isTransient) {
+    return new RangeCursor(isTransient);
   }
 
   /** Makes every cursor end after its current range. */
@@ -214,7 +217,11 @@ public final class KeyedAggregation implements AutoCloseable {
     private final GroupFilter groupFilter = new GroupFilter(keyed.conjuncts());
     private final RowSelection selection = new RowSelection();
     private final IdentityHashMap<Filter, ChunkFilter> filters = new IdentityHashMap<>();
-    private final Deque<Batch> batches = new ArrayDeque<>();
+    private final boolean isTransient;
+
+    /** The unread groups of the last range. */
+    private BatchCursor results = BatchCursor.of(List.of());
+
     private boolean isClosed;
 
     /** Null unless the key of the index is a group key. */
@@ -231,46 +238,57 @@ public final class KeyedAggregation implements AutoCloseable {
             ? new Aggregator(KeyedScan.replaceSets(keyed.groups()), context.getMemory())
             : null;
 
+    RangeCursor(boolean isTransient) {
+      this.isTransient = isTransient;
+    }
+
     @Override
     public @Nullable Batch readBatch() {
-      while (batches.isEmpty()) {
+      return callBound(this::readResults).orElse(null);
+    }
+
+    private Optional<Batch> readResults() {
+      while (true) {
+        Batch batch = results.readBatch();
+        if (batch != null) {
+          return Optional.of(batch);
+        }
         int range = nextRange.getAndIncrement();
         if (range < ranges.getCount()) {
           progress.addSteps(1);
-          batches.addAll(callBound(() -> aggregateRange(range)));
+          results = aggregateRange(range);
         } else if (counts == null) {
-          return null;
+          return Optional.empty();
         } else {
           try (Aggregator finished = counts) {
             counts = null;
-            batches.addAll(callBound(finished::buildPartialBatches));
+            results = BatchCursor.of(finished.buildPartialBatches());
           }
         }
       }
-      return batches.removeFirst();
     }
 
-    private List<Batch> aggregateRange(int range) {
+    private BatchCursor aggregateRange(int range) {
       List<Batch> settledPartials = settled == null ? List.of() : readSettled(settled, range);
       aggregateChunks(scans, ranges, range);
-      settledPartials.forEach(aggregator::mergePartial);
+      settledPartials.forEach(aggregator::mergePartialWithScratch);
       for (Batch rows : inputByRange.set(range, List.of())) {
         aggregator.addInput(id -> rows.getColumn(findInputIndex(id)), rows.rowCount());
       }
       if (counts == null) {
-        return groupFilter.selectGroups(aggregator.buildFinalBatches());
+        return groupFilter.openMatches(aggregator, isTransient);
       }
       if (aggregator.getGroupCount() > 0) {
         counts.mergePartial(aggregator.buildCountedPartial());
       }
-      return List.of();
+      return BatchCursor.of(List.of());
     }
 
     private List<Batch> readSettled(SettledGroupsCache.Entry entry, int range) {
       List<Batch> partials = entry.findPartials(range);
       if (partials == null) {
         aggregateChunks(keyed.settledScans(), entry.ranges, range);
-        partials = aggregator.buildPartialBatches();
+        partials = aggregator.buildPartialBatches(Aggregator.TRANSIENT_BATCH_ROWS);
         entry.addPartials(range, partials);
       }
       return partials;

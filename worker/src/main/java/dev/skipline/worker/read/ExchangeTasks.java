@@ -133,7 +133,7 @@ final class ExchangeTasks {
                   groups.getRangeCount() / MIN_RANGES_PER_THREAD,
                   runner.fragment(),
                   task,
-                  () -> runner.runOnRows(groups.openCursor(), output),
+                  () -> runner.runOnRows(groups.openCursor(runner.fragment().aggregatesInput()), output),
                   groups::discardRemaining);
               return groups.getStatistics();
             }
