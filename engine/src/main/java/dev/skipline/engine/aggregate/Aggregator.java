@@ -273,6 +273,11 @@ public final class Aggregator implements AutoCloseable {
     groups.reserveGroups(groupCount);
   }
 
+  /** See {@link GroupTable#expectSortedRows}. */
+  public void expectSortedRows(int key, long min, long max) {
+    groups.expectSortedRows(key, min, max);
+  }
+
   /** See {@link GroupTable#allowDuplicateKeys}. */
   public void allowDuplicateKeys(boolean allowed) {
     groups.allowDuplicateKeys(allowed);

@@ -91,6 +91,14 @@ public final class GroupTable implements AutoCloseable {
     table.reserveKeys(columns.isEmpty() ? 0 : Math.min(groupCount, MAX_RESERVED_GROUPS));
   }
 
+  /**
+   * Arranges the empty table for batches that are sorted by the LONG key {@code column}, and whose
+   * values are spread from {@code min} to {@code max}. Any other rows still get their groups.
+   */
+  public void expectSortedRows(int column, long min, long max) {
+    table.expectSortedRows(column, min, max);
+  }
+
   /** Writes each row's group ID to {@code groupIds}, adding groups as needed. */
   public void addKeys(Batch keys, int[] groupIds) {
     for (int i = 0; i < columns.size(); i++) {

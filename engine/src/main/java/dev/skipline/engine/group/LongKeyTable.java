@@ -1,5 +1,7 @@
 package dev.skipline.engine.group;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import static dev.skipline.engine.group.PackedKeyTable.BLOCK_ROWS;
 
 import dev.skipline.core.memory.MemoryReservation;
@@ -35,6 +37,9 @@ final class LongKeyTable {
   private int marginBitCount = 1;
   private int reservedKeyCount;
 
+  /** Null unless rows are expected in the order of a column. */
+  private @Nullable Function<WordLayout, KeyOrder> orderFactory;
+
   LongKeyTable(int columnCount, MemoryReservation memory) {
     this.columnCount = columnCount;
     this.memory = memory;
@@ -52,6 +57,12 @@ final class LongKeyTable {
   /** Makes the next {@link #addKeys} allocate room for {@code keyCount} keys. */
   void reserveKeys(int keyCount) {
     reservedKeyCount = keyCount;
+  }
+
+  /** See {@link GroupTable#expectSortedRows}. */
+  void expectSortedRows(int column, long min, long max) {
+    orderFactory = keyLayout -> keyLayout.createOrder(column, min, max);
+    table.setOrder(orderFactory.apply(layout));
   }
 
   void clearKeys() {
@@ -113,6 +124,9 @@ final class LongKeyTable {
     layout = new WordLayout(bounds, idBitCount, marginBitCount);
     table = new PackedKeyTable(layout.getWordCount(), idBitCount, memory);
     table.setAppendsOnly(appendsOnly);
+    if (orderFactory != null) {
+      table.setOrder(orderFactory.apply(layout));
+    }
     table.ensureCapacity(keyCount);
     int[] ids = new int[Math.min(BLOCK_ROWS, keyCount)];
     for (int from = 0; from < keyCount; from += BLOCK_ROWS) {

@@ -1,5 +1,8 @@
 package dev.skipline.engine.group;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import org.jspecify.annotations.Nullable;
 import jdk.incubator.vector.VectorOperators;
 import dev.skipline.storage.encoding.Species;
 import jdk.incubator.vector.VectorSpecies;
@@ -40,6 +43,9 @@ final class PackedKeyTable {
   /** All bits are set in the second word of each two-word slot. */
   private static final long[] SECOND_WORDS = {0, -1, 0, -1};
 
+  /** With an {@link #order}, the keys that share its field start in 2^this consecutive slots. */
+  private static final int SPREAD_BITS = 5;
+
   private static final int[] ALL_ROWS = Vectors.createSequence(0, BLOCK_ROWS);
 
   private final int width;
@@ -57,6 +63,12 @@ final class PackedKeyTable {
 
   /** Whether so many keys of the last call were new that a separate lookup would not pay. */
   private boolean hadManyNewKeys = true;
+
+  /** Null if slots follow a hash of all words. */
+  private @Nullable KeyOrder order;
+
+  /** The rows less the slots that insertions have read beyond their windows, under this order. */
+  private long probeBalance;
 
   private int[] missingRows = {};
 
@@ -82,6 +94,16 @@ final class PackedKeyTable {
 
   void setAppendsOnly(boolean appendsOnly) {
     this.appendsOnly = appendsOnly;
+  }
+
+  /**
+   * Makes the slots of an empty table follow {@code newOrder}, until that causes long searches. It
+   * does not apply to keys of over two words.
+   */
+  void setOrder(KeyOrder newOrder) {
+    checkState(keyCount == 0, "the table has %s keys", keyCount);
+    order = width <= 2 ? newOrder : null;
+    probeBalance = BLOCK_ROWS;
   }
 
   void clearKeys() {
@@ -137,6 +159,11 @@ final class PackedKeyTable {
       }
     }
     hadManyNewKeys = 2 * (keyCount - oldKeyCount) > count;
+    probeBalance += count;
+    if (order != null && probeBalance < 0) {
+      order = null;
+      moveSlots(slotBits);
+    }
   }
 
   private void findFirstIndexes(long[][] input, int count) {
@@ -148,6 +175,9 @@ final class PackedKeyTable {
     for (int word = 0; word < width; word++) {
       mixWords(input[word], count, hashes);
     }
+    if (order != null) {
+      applyOrder(order, input[order.word()], count, slotBits, hashes);
+    }
     convertToIndexes(hashes, count, Long.SIZE - slotBits, slotWidth, firstIndexes);
   }
 
@@ -155,6 +185,17 @@ final class PackedKeyTable {
     for (int i = 0; i < count; i++) {
       hashes[i] = mixWord(hashes[i], words[i]);
     }
+  }
+
+  private static void applyOrder(
+      KeyOrder order, long[] words, int count, int slotBits, long[] hashes) {
+    for (int i = 0; i < count; i++) {
+      hashes[i] = applyOrder(order, words[i], slotBits, hashes[i]);
+    }
+  }
+
+  private static long applyOrder(KeyOrder order, long word, int slotBits, long hash) {
+    return order.hashWord(word) + (hash >>> Math.max(0, slotBits - SPREAD_BITS));
   }
 
   private static void convertToIndexes(
@@ -261,6 +302,7 @@ final class PackedKeyTable {
     int[] indexes = firstIndexes;
     long mask = idMask;
     int nextId = keyCount;
+    long probeCount = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       long key = input[row];
@@ -273,6 +315,7 @@ final class PackedKeyTable {
       long entry = table[index & (table.length - 1)];
       while (!isMatchOrEmpty(entry & mask, (entry & ~mask) ^ key)) {
         entry = table[++index & (table.length - 1)];
+        probeCount++;
       }
       long newMask = ((entry & mask) - 1) >> 63;
       entry |= (key + nextId + 1) & newMask;
@@ -282,6 +325,7 @@ final class PackedKeyTable {
       ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
+    probeBalance -= probeCount;
   }
 
   /** Whether {@code idBits} or {@code keyDifference} is 0, with one branch. */
@@ -297,6 +341,7 @@ final class PackedKeyTable {
     int[] indexes = firstIndexes;
     long mask = idMask;
     int nextId = keyCount;
+    long probeCount = 0;
     LongVector secondLanes = LongVector.fromArray(WINDOW, SECOND_WORDS, 0);
     LongVector keyBits = secondLanes.or(~mask);
     for (int i = 0; i < count; i++) {
@@ -320,6 +365,7 @@ final class PackedKeyTable {
           entry & mask, ((entry & ~mask) ^ first) | (table[index + 1] ^ second))) {
         index = (index + 2) & (table.length - 1);
         entry = table[index];
+        probeCount++;
       }
       long newMask = ((entry & mask) - 1) >> 63;
       entry |= (first + nextId + 1) & newMask;
@@ -331,6 +377,7 @@ final class PackedKeyTable {
       ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
+    probeBalance -= probeCount;
   }
 
   private int mapKey(long[][] input, int row, boolean insert) {
@@ -379,7 +426,10 @@ final class PackedKeyTable {
     if (appendsOnly || slots.length >= minSlots * slotWidth) {
       return;
     }
-    int newSlotBits = Long.SIZE - Long.numberOfLeadingZeros(minSlots);
+    moveSlots(Long.SIZE - Long.numberOfLeadingZeros(minSlots));
+  }
+
+  private void moveSlots(int newSlotBits) {
     long[] oldSlots = slots;
     slots = memory.growArray(LongArrays.EMPTY_ARRAY, (long) slotWidth << newSlotBits);
     slotBits = newSlotBits;
@@ -396,6 +446,9 @@ final class PackedKeyTable {
     long firstWord = oldSlots[oldIndex] & ~idMask;
     long hash = width > 2 ? firstWord : mixWord(0, firstWord);
     hash = width == 2 ? mixWord(hash, oldSlots[oldIndex + 1]) : hash;
+    if (order != null) {
+      hash = applyOrder(order, order.word() == 0 ? firstWord : oldSlots[oldIndex + 1], slotBits, hash);
+    }
     int index = slotWidth * (int) (hash >>> -slotBits);
     while (slots[index] != 0) {
       index = findNextIndex(index);

@@ -147,6 +147,17 @@ public final class WordLayout {
     return new LongVector(count, target, union == 0 ? null : nulls);
   }
 
+  /** Returns the order of a column whose values are expected from {@code min} to {@code max}. */
+  KeyOrder createOrder(int column, long min, long max) {
+    Field field = fields[column];
+    return new KeyOrder(
+        field.word,
+        field.shift,
+        field.mask,
+        min - bases[column],
+        Long.divideUnsigned(-1, (max - min) | 1));
+  }
+
   /** Returns one value that is not NULL. */
   long unpackValue(int column, long[][] words, int row) {
     Field field = fields[column];

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -101,6 +102,16 @@ final class KeyRanges {
 
   long getMaxKey(int range) {
     return range + 1 == startKeys.length ? Long.MAX_VALUE : startKeys[range + 1] - 1;
+  }
+
+  /** Returns the bounds of the keys that the chunks can have in {@code range}. */
+  LongBounds findKeyBounds(int range) {
+    List<Chunk> chunks = listChunks(range);
+    return new LongBounds(
+        Math.max(
+            getMinKey(range), chunks.stream().mapToLong(Chunk::minKey).min().orElse(Long.MIN_VALUE)),
+        Math.min(
+            getMaxKey(range), chunks.stream().mapToLong(Chunk::maxKey).max().orElse(Long.MAX_VALUE)));
   }
 
   List<Chunk> listChunks(int range) {

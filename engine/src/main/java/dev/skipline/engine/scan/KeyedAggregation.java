@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.vector.LongBounds;
 import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
@@ -299,6 +300,12 @@ public final class KeyedAggregation implements AutoCloseable {
       aggregator.clearGroups();
       long minKey = source.getMinKey(range);
       long maxKey = source.getMaxKey(range);
+      if (runs != null) {
+        LongBounds bounds = source.findKeyBounds(range);
+        aggregator.expectSortedRows(
+            keyed.groups().keys().indexOf(keyed.key()), bounds.min(), bounds.max());
+        runs.clearDictionaries();
+      }
       Map<Integer, List<KeyRanges.Chunk>> chunksByScan =
           source.listChunks(range).stream()
               .collect(
@@ -306,9 +313,6 @@ public final class KeyedAggregation implements AutoCloseable {
                       KeyRanges.Chunk::scanIndex, TreeMap::new, Collectors.toList()));
       ChunkAggregator chunkAggregator =
           runs == null ? new ChunkAggregator(aggregator, reader) : null;
-      if (runs != null) {
-        runs.clearDictionaries();
-      }
       ChunkFilter keyFilter =
           new ChunkFilter(
               new Filter.InDomain(keyed.key(), LongDomain.ofRange(minKey, maxKey)), reader);

@@ -1,5 +1,6 @@
 package dev.skipline.engine.group;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.memory.MemoryBudget;
@@ -48,10 +49,38 @@ class GroupTableTest {
     }
   }
 
+  /** Keys are spread over the expected bounds, clustered in them, repeated, or outside them. */
+  @Test
+  void assignsTheSameIdsIfItExpectsSortedRows() {
+    for (int seed = 0; seed < 48; seed++) {
+      Random random = new Random(seed);
+      long maxKey = seed % 4 == 3 ? 1L << 60 : 20_000;
+      long otherCount = TestRows.pickElement(random, List.of(1L, 3L, 5000L, Long.MAX_VALUE));
+      long expectedMax = TestRows.pickElement(random, List.of(0L, maxKey, Long.MAX_VALUE));
+      long expectedMin = TestRows.pickElement(random, List.of(0L, 900L, Long.MIN_VALUE));
+      List<Batch> batches = new ArrayList<>();
+      for (int round = 1; round <= 3; round++) {
+        long[] keys = random.longs(3000, 0, maxKey / 3 * round).sorted().toArray();
+        long[] others = random.longs(keys.length, 0, otherCount).toArray();
+        batches.add(new Batch(keys.length, List.of(LongVector.of(others), LongVector.of(keys))));
+      }
+      checkBatches(
+          List.of(DataType.BIGINT, DataType.BIGINT),
+          batches,
+          table -> table.expectSortedRows(1, expectedMin, expectedMax));
+    }
+  }
+
   private static void checkBatches(List<DataType> types, List<Batch> batches) {
+    checkBatches(types, batches, _ -> {});
+  }
+
+  private static void checkBatches(
+      List<DataType> types, List<Batch> batches, Consumer<GroupTable> initializer) {
     Map<List<Object>, Integer> expected = new LinkedHashMap<>();
     MemoryBudget budget = TestRows.createBudget();
     try (GroupTable table = new GroupTable(types, budget)) {
+      initializer.accept(table);
       for (Batch batch : batches) {
         List<List<Object>> rows = TestRows.listRows(List.of(batch));
         int[] ids = new int[rows.size()];

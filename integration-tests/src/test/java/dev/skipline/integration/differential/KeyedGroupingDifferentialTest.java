@@ -112,6 +112,31 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
             .formatted(++windowCount));
   }
 
+  /** The outer aggregates retain values, while the batches of the inner groups share arrays. */
+  @Test
+  void aggregatesFinalGroupsWithAndWithoutTheIndex() throws Exception {
+    session.executeInEveryMode("SET skipline.distribution = always");
+    String inner =
+        """
+        SELECT plan, %s AS key, count(*) AS n, sum(seconds::bigint) AS total, avg(seconds) AS mean,
+          sum(seconds * 300000000000000000) AS huge, max(at) - min(at) AS span,
+          count(*) FILTER (WHERE seconds > 27) AS rare, min(seconds) FILTER (WHERE seconds > 27) AS low,
+          sum(100 / seconds) FILTER (WHERE seconds <> 0) AS ratio, count(*) FILTER (WHERE seconds > 99) AS absent
+        FROM calls GROUP BY 1, 2
+        """;
+    for (String key : List.of("account", "account / 2")) {
+      for (String outer :
+          List.of(
+              "SELECT plan, max(total), min(total), max(span), min(span), max(mean), sum(huge), sum(rare), sum(low), sum(ratio), max(absent) FROM (%s) AS g GROUP BY 1",
+              "SELECT rare, max(plan), count(DISTINCT total), percentile_disc(0.3) WITHIN GROUP (ORDER BY key), md5(string_agg(plan, '' ORDER BY key, plan)) FROM (%s) AS g WHERE n + rare > 1 GROUP BY 1",
+              "SELECT key, count(*), sum(total), max(plan) FROM (%s) AS g GROUP BY 1 HAVING sum(rare) > 4")) {
+        String sql = outer.formatted(inner.formatted(key));
+        session.compareOutcomes(sql, Mode.UNCACHED);
+        assertThat(session.listProjections(sql)).as(sql).hasSize(key.equals("account") ? 1 : 0);
+      }
+    }
+  }
+
   @Test
   void bucketsFinishTheirGroups() throws Exception {
     for (String exchange : List.of("auto", "always")) {
