@@ -137,6 +137,66 @@ class LookupTest {
     assertFewNodesAreContacted();
   }
 
+  @Test
+  void coveringIndexAnswersItsOperandOfAnOr() throws Exception {
+    executeSql(connection, "CREATE INDEX by_caller ON calls (caller) INCLUDE (id, amount, callee)");
+    String busySql = EITHER_PARTY.formatted(BUSY_SUBSCRIBER);
+    String sparseSql = busySql.replace("callee = " + BUSY_SUBSCRIBER, "callee = -1");
+    // The busy caller is in most pages of the base layout.
+    assertThat(explainQuery(sparseSql).get("rows_read").asLong()).isLessThan(LARGE_DAY_ROWS / 4);
+    verifyDisjunctions();
+    assertThat(explainQuery("SELECT id FROM calls WHERE caller = 7 OR amount > 5").get("projections"))
+        .isEmpty();
+
+    executeSql(connection, "CREATE INDEX by_callee ON calls (callee)");
+    assertThat(explainQuery(sparseSql).get("rows_read").asLong()).isLessThan(LARGE_DAY_ROWS / 4);
+    assertThat(
+            explainQuery(
+                    "SELECT id FROM calls WHERE (caller = 11 OR callee = 11) AND callee IS NOT NULL")
+                .get("projections")
+                .toString())
+        .contains("by_caller", "by_callee");
+    verifyDisjunctions();
+    executeSql(connection, "DELETE FROM calls WHERE id % 13 = 2");
+    verifyDisjunctions();
+    executeSql(connection, "DELETE FROM calls WHERE id % 17 = 4 WITH PURGE");
+    verifyDisjunctions();
+    cluster.waitUntilResult("SELECT state FROM system.erasures", "complete");
+
+    executeSql(connection, "DROP INDEX by_callee");
+    cluster.waitUntilResult("SELECT sum(pending_merges) FROM system.compaction", "0");
+    new StorageFaults(cluster)
+        .deleteAllCopies(
+            queryRows(
+                    connection,
+                    "SELECT segment_id FROM system.segments WHERE table_name = 'calls' AND projection_name IS NULL AND day = '%s'"
+                        .formatted(firstDay.plusDays(2)))
+                .getFirst());
+    executeSql(connection, "ALTER TABLE calls DISCARD LOST FILES");
+    verifyDisjunctions();
+  }
+
+  /** A tenth of the rows have the same caller and callee, and a tenth have no callee. */
+  private void verifyDisjunctions() throws SQLException {
+    String window = " AND ts >= '" + firstDay.plusDays(random.nextInt(3)) + " 07:13Z'";
+    for (String condition :
+        List.of(
+            "(caller = %1$d OR callee = %1$d)",
+            "%1$d IN (callee, caller)" + window,
+            "(caller IN (%1$d, 7, 90) OR callee IN (%1$d, 8, 90)) AND callee IS NOT NULL",
+            "((caller = %1$d AND amount %% 2 = 0) OR callee = %1$d OR site = 3)" + window,
+            "(caller = %1$d OR (amount < 500 AND (callee = %1$d OR caller = 7)))")) {
+      String where =
+          " FROM calls WHERE "
+              + condition.formatted(
+                  random.nextBoolean() ? BUSY_SUBSCRIBER : random.nextInt(SUBSCRIBER_COUNT));
+      verifyQuery("SELECT ts, id, callee" + where);
+      verifyQuery("SELECT ts, id" + where + " ORDER BY ts DESC, id LIMIT 9");
+      verifyQuery(
+          "SELECT callee, count(*), sum(amount)" + where + " GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5");
+    }
+  }
+
   private void assertHotKeyIsCached() throws Exception {
     List<String> templates =
         List.of(

@@ -50,6 +50,9 @@ final class StageScheduler {
   /** The same while a lookup table is built, which then frees most of it. */
   private static final int LOOKUP_MEMORY_DIVISOR = 2;
 
+  private static final int MAX_HISTOGRAM_ROWS = 1 << 15;
+  private static final long MAX_HISTOGRAM_BYTES = 2 << 20;
+
   private final Snapshot snapshot;
   private final QueryContext query;
   private final SpillSpace spillSpace;
@@ -167,7 +170,26 @@ final class StageScheduler {
         unread.clear();
       }
     }
-    return new ExecutablePlan(plan.buildFinalPlan(), context);
+    return new ExecutablePlan(seekOffsets(plan.buildFinalPlan(), context, memory), context);
+  }
+
+  /** The histograms read rows again, which would count toward {@code max_rows_read}. */
+  private Plan seekOffsets(Plan plan, PlanContext context, MemoryBudget memory) {
+    if (!query.isPruningEnabled() || query.getRowReadLimit().isSet()) {
+      return plan;
+    }
+    return OffsetSeeker.rewritePlan(
+        plan,
+        context,
+        histogram -> {
+          try (MemoryBudget budget = new MemoryBudget("histogram", Long.MAX_VALUE, memory)) {
+            return tryCollectRows(
+                new ExecutablePlan(histogram, context),
+                MAX_HISTOGRAM_ROWS,
+                MAX_HISTOGRAM_BYTES,
+                budget);
+          }
+        });
   }
 
   /** Returns null if the stage has too many rows. */

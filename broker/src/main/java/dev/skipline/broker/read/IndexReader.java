@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the base reads of one query by reads through indexes. An index that stores every column
- * of the query replaces the base layout, and any other narrows its scan to the hits. The loads that
+ * of the query replaces the base layout for its keys, and any other narrows the scan to its hits. The loads that
  * a learned index lacks go to the next index, and finally to the base layout.
  */
 public final class IndexReader {
@@ -63,11 +63,14 @@ public final class IndexReader {
     for (IndexPlan indexPlan : plan.listIndexPlans()) {
       LoadCoverage coverage = indexPlan.getCoverage(scanner.table());
       List<PartRead> uncoveredReads = coverage.selectUncoveredReads(baseReads);
+      List<Filter> exclusions = new ArrayList<>();
       reads.addAll(
-          indexPlan.isCovering()
-              ? reader.selectCoveringReads(
-                  indexPlan, coverage, !uncoveredReads.isEmpty() || !reads.isEmpty())
-              : reader.locateHits(indexPlan, coverage.selectCoveredReads(baseReads)));
+          reader.selectCoveringReads(
+              indexPlan, coverage, !uncoveredReads.isEmpty() || !reads.isEmpty(), exclusions));
+      if (!indexPlan.isCovering()) {
+        reads.addAll(
+            reader.selectBaseReads(indexPlan, coverage.selectCoveredReads(baseReads), exclusions));
+      }
       reader.earlierCoverages.add(coverage);
       baseReads = uncoveredReads;
     }
@@ -85,30 +88,55 @@ public final class IndexReader {
   }
 
   /**
-   * Each index returns the matching rows that have one of its keys and none of an earlier index.
+   * Each covering index returns the matching rows that have one of its keys and none of an earlier
+   * index. Adds to {@code exclusions} the filters that pass only the other rows.
    */
   private List<PartRead> selectCoveringReads(
-      IndexPlan plan, LoadCoverage coverage, boolean hasOtherReads) {
+      IndexPlan plan, LoadCoverage coverage, boolean hasOtherReads, List<Filter> exclusions) {
     List<PartRead> reads = new ArrayList<>();
-    List<Filter> conjuncts = new ArrayList<>(List.of(filter));
+    boolean isOnlyProbe = plan.probes().size() == 1 && plan.isCovering();
     for (Probe probe : plan.probes()) {
+      if (!probe.isCovering()) {
+        continue;
+      }
       Expression.ColumnReference key =
           table.schema().getColumn(probe.getKeyColumnId()).toReference();
       Domain keys = probe.getKeys();
       Filter restricted =
-          plan.probes().size() == 1
+          isOnlyProbe
               ? filter
-              : Filter.allOf(List.of(new Filter.InDomain(key, keys), Filter.allOf(conjuncts)));
-      conjuncts.add(new Filter.InDomain(key, keys.complement()));
+              : Filter.allOf(
+                  List.of(new Filter.InDomain(key, keys), filter, Filter.allOf(exclusions)));
+      exclusions.add(new Filter.InDomain(key, keys.complement()));
       List<PartRead> indexReads =
           coverage.selectCoveredReads(selectIndexReads(probe.index(), restricted));
       reads.addAll(
-          HashedKeys.countKeys(keys) < 0 && plan.probes().size() == 1 && !hasOtherReads
+          HashedKeys.countKeys(keys) < 0 && isOnlyProbe && !hasOtherReads
               ? indexReads
               : markLookups(indexReads, keys));
+      recordProbe(probe);
     }
-    recordPlan(plan);
     return reads;
+  }
+
+  /** Returns the reads of the matching rows that the covering indexes of {@code plan} leave. */
+  private List<PartRead> selectBaseReads(
+      IndexPlan plan, List<PartRead> baseReads, List<Filter> exclusions) {
+    List<Probe> locators = plan.probes().stream().filter(probe -> !probe.isCovering()).toList();
+    if (exclusions.isEmpty()) {
+      return locateHits(locators, plan.clusterFilter(), baseReads);
+    }
+    // It comes first, so that no membership filter is probed for the keys of the indexes.
+    Filter remainder =
+        locators.isEmpty()
+            ? Filter.anyOf(List.of(plan.clusterFilter(), plan.unindexedFilter()))
+            : Filter.ALL;
+    List<PartRead> reads = new ArrayList<>(baseReads.size());
+    for (PartRead read : baseReads) {
+      Filter restricted = Filter.allOf(List.of(remainder, read.filter(), Filter.allOf(exclusions)));
+      reads.add(new PartRead(read.part(), restricted, read.expectedRowCount(), true));
+    }
+    return locators.isEmpty() ? reads : locateHits(locators, plan.clusterFilter(), reads);
   }
 
   /** The expected rows make the first round of a LIMIT read about as many parts as it needs. */
@@ -135,35 +163,38 @@ public final class IndexReader {
     return marked;
   }
 
-  /** Runs the probes and narrows {@code baseReads} to their hits, unless these are too many. */
-  private List<PartRead> locateHits(IndexPlan plan, List<PartRead> baseReads) {
+  /**
+   * Narrows {@code baseReads} to {@code clusterFilter} and the hits of {@code probes}, unless these
+   * are too many.
+   */
+  private List<PartRead> locateHits(
+      List<Probe> probes, Filter clusterFilter, List<PartRead> baseReads) {
     IntOpenHashSet days = new IntOpenHashSet();
     baseReads.forEach(read -> days.add(read.part().day()));
     List<PartRead> indexReads = new ArrayList<>();
-    for (Probe probe : plan.probes()) {
+    for (Probe probe : probes) {
       indexReads.addAll(
           markLookups(selectIndexReads(probe.index(), probe.filter()), probe.getKeys()));
     }
     indexReads.removeIf(read -> !days.contains(read.part().day()));
     int hitLimit = LookupPolicy.computeHitLimit(PartRead.sumRows(baseReads));
-    Batch hits = collectLeadingHits(plan, indexReads, hitLimit);
+    Batch hits = collectLeadingHits(probes, indexReads, hitLimit);
     hits = hits != null ? hits : collectAllHits(indexReads, hitLimit);
     if (hits == null) {
       return baseReads;
     }
-    recordPlan(plan);
+    probes.forEach(this::recordProbe);
     try (MemoryReservation memory = new MemoryReservation(scanner.context().getMemory())) {
       // The filters hold each value twice, as the bounds of a range. A scan charges them once it
       // starts.
       memory.setBytes(3 * hits.estimateBytes());
       scanner.context().checkCancellation();
-      return new HitLocator(table.schema(), hits).narrowReads(baseReads, plan.clusterFilter());
+      return new HitLocator(table.schema(), hits).narrowReads(baseReads, clusterFilter);
     }
   }
 
-  private void recordPlan(IndexPlan plan) {
-    plan.probes()
-        .forEach(probe -> scanner.context().getStatistics().addProjection(probe.index().name()));
+  private void recordProbe(Probe probe) {
+    scanner.context().getStatistics().addProjection(probe.index().name());
   }
 
   /**
@@ -171,13 +202,13 @@ public final class IndexReader {
    * Every hit must be a matching row for that, so the index must store the whole filter.
    */
   private @Nullable Batch collectLeadingHits(
-      IndexPlan plan, List<PartRead> indexReads, int hitLimit) {
+      List<Probe> probes, List<PartRead> indexReads, int hitLimit) {
     if (!(output instanceof ScanOutput.Rows rows)
         || rows.limit() == 0
         || rows.limit() > hitLimit
         || !RowCursor.isOrderedByTime(rows, table.schema())
-        || plan.probes().size() > 1
-        || !plan.probes().getFirst().filter().equals(filter)) {
+        || probes.size() > 1
+        || !probes.getFirst().filter().equals(filter)) {
       return null;
     }
     SortKey key = rows.order().getFirst();

@@ -67,6 +67,11 @@ class ExchangeDifferentialTest extends DifferentialTestBase {
       assertExchangeCount(
           session,
           3,
+          "SELECT id, amount FROM visits ORDER BY amount + site DESC, id LIMIT 5 OFFSET 800000");
+      // Histograms of a stored sort key leave few rows to sort.
+      assertExchangeCount(
+          session,
+          0,
           "SELECT id, amount FROM visits ORDER BY amount DESC, id LIMIT 5 OFFSET 800000");
       JsonNode topRows =
           assertExchangeCount(
@@ -81,6 +86,23 @@ class ExchangeDifferentialTest extends DifferentialTestBase {
               3,
               "SELECT a.id, b.site FROM visits a JOIN visits b ON a.account = b.id AND a.site < b.site WHERE least(b.amount % 100, 1) <> 1");
       assertThat(join.required("exchange_key_filters").asLong()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void joinByKeyAndTimeIsNotGroupedFirst() throws Exception {
+    try (DifferentialSession session = openSession()) {
+      session.createTable(
+          "logins", "account bigint, site integer, ts timestamp", "time_column = 'ts'");
+      session.loadQueryResult(
+          "logins",
+          "SELECT i * 7919 % 15013, i % 97, timestamp '2026-01-01' + i * interval '1 second' FROM generate_series(1::bigint, 60000) i");
+      session.executeOnPostgres("ANALYZE logins");
+      String sql =
+          "SELECT count(*) FROM logins a JOIN logins b ON a.account = b.account AND b.ts > a.ts AND b.ts < a.ts + interval '5 hours'";
+      assertThat(assertExchangeCount(session, 0, sql).toString()).doesNotContain("count(*) by");
+      assertThat(assertExchangeCount(session, 0, sql.replaceFirst(" AND .*", "")).toString())
+          .contains("count(*) by account");
     }
   }
 

@@ -114,15 +114,14 @@ public final class AccessPlanner {
     }
     List<PartRead> baseReads = plan.remainingReads();
     for (IndexPlan indexPlan : plan.listIndexPlans()) {
-      boolean isCovered = indexPlan.isCovering();
       baseReads =
-          isCovered
+          indexPlan.isCovering()
               ? indexPlan.getCoverage(query.table()).selectUncoveredReads(baseReads)
               : baseReads;
       for (IndexPlan.Probe probe : indexPlan.probes()) {
         lines.add(
             describeScan(
-                isCovered ? "Index-only" : "Index",
+                probe.isCovering() ? "Index-only" : "Index",
                 probe.index().name(),
                 pruner.selectParts(probe.index().id(), probe.filter())));
       }

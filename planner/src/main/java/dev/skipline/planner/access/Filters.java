@@ -30,6 +30,15 @@ public final class Filters {
         });
   }
 
+  public static boolean hasResidual(Filter filter) {
+    return switch (filter) {
+      case Filter.And and -> and.operands().stream().anyMatch(Filters::hasResidual);
+      case Filter.Or or -> or.operands().stream().anyMatch(Filters::hasResidual);
+      case Filter.InDomain _ -> false;
+      case Filter.Residual _ -> true;
+    };
+  }
+
   /** Returns the IDs of all columns that {@code filter} reads. */
   static Set<Integer> collectColumns(Filter filter) {
     Set<Integer> columnIds = new HashSet<>();

@@ -16,19 +16,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param probes each on another index
  * @param clusterFilter restricts the cluster key, and admits the matching rows that no probe finds
- * @param isCovering whether the indexes store every column of the query, and replace the base
- *     layout
+ * @param unindexedFilter admits the other matching rows that no probe finds: the operands of an OR
+ *     that seek keys without an index. The base layout is searched for them.
  * @param fallback the plan for the loads that these indexes lack; null if the base layout is
  *     scanned for them
  */
 public record IndexPlan(
-    List<Probe> probes, Filter clusterFilter, boolean isCovering, @Nullable IndexPlan fallback) {
-  IndexPlan(List<Probe> probes, Filter clusterFilter, boolean isCovering) {
-    this(probes, clusterFilter, isCovering, null);
-  }
-
-  /** The rows of {@code index} that match {@code filter}. */
-  public record Probe(Projection.Index index, Filter filter) {
+    List<Probe> probes,
+    Filter clusterFilter,
+    Filter unindexedFilter,
+    @Nullable IndexPlan fallback) {
+  /**
+   * The rows of {@code index} that match {@code filter}.
+   *
+   * @param isCovering whether the index stores every column of the query. It then returns the
+   *     matching rows with its keys, which the base layout omits.
+   */
+  public record Probe(Projection.Index index, Filter filter, boolean isCovering) {
     public int getKeyColumnId() {
       return index.keyColumnIds().getFirst();
     }
@@ -36,6 +40,18 @@ public record IndexPlan(
     public Domain getKeys() {
       return requireNonNull(Filters.findDomain(filter, getKeyColumnId()));
     }
+  }
+
+  /** Whether the indexes replace the base layout. */
+  public boolean isCovering() {
+    return clusterFilter.equals(Filter.NONE)
+        && !searchesBase()
+        && probes.stream().allMatch(Probe::isCovering);
+  }
+
+  /** Whether the membership filters of the base layout are probed for some keys. */
+  public boolean searchesBase() {
+    return !unindexedFilter.equals(Filter.NONE);
   }
 
   /** Returns this plan and its fallbacks, in that order. */

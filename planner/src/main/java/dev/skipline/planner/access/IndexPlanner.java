@@ -54,7 +54,7 @@ final class IndexPlanner {
     return new IndexPlan(
         plan.probes(),
         plan.clusterFilter(),
-        plan.isCovering(),
+        plan.unindexedFilter(),
         new IndexPlanner(pruner, indexes, coverage.selectUncoveredReads(baseReads), queryColumnIds)
             .choosePlan(filter));
   }
@@ -101,16 +101,23 @@ final class IndexPlanner {
                   Filter.allOf(allConjuncts), table.schema().collectStoredColumnIds(index));
           candidates.add(
               new IndexPlan(
-                  List.of(new Probe(index, applicable)), Filter.NONE, coversQuery(index)));
+                  List.of(new Probe(index, applicable, coversQuery(index))),
+                  Filter.NONE,
+                  Filter.NONE,
+                  null));
         }
       }
     }
-    if (candidates.isEmpty()) {
+    // A range of another indexed column, such as IS NOT NULL, must not hide the keys of an OR.
+    if (candidates.stream().noneMatch(plan -> seeksKeyList(plan.probes().getFirst()))) {
+      boolean hasRangePlan = !candidates.isEmpty();
       List<Filter> leaves =
           allConjuncts.stream().filter(Filter.InDomain.class::isInstance).toList();
       for (Filter conjunct : conjuncts) {
         IndexPlan plan = conjunct instanceof Filter.Or or ? findPlanForOperands(or, leaves) : null;
-        if (plan != null && !plan.probes().isEmpty()) {
+        if (plan != null
+            && !plan.probes().isEmpty()
+            && (!hasRangePlan || plan.clusterFilter().equals(Filter.NONE))) {
           candidates.add(plan);
         }
       }
@@ -145,25 +152,46 @@ final class IndexPlanner {
   private @Nullable IndexPlan findPlanForOperands(Filter.Or or, List<Filter> outerConjuncts) {
     Map<Projection.Index, List<Filter>> filtersByIndex = new LinkedHashMap<>();
     List<Filter> clusterFilters = new ArrayList<>();
+    List<Filter> unindexedOperands = new ArrayList<>();
     for (Filter operand : or.operands()) {
       IndexPlan plan = findPlan(operand, outerConjuncts);
       Filter clusterFilter = plan == null ? findClusterFilter(operand) : plan.clusterFilter();
-      if (clusterFilter == null) {
-        return null;
+      if (clusterFilter == null || (plan != null && plan.searchesBase())) {
+        unindexedOperands.add(operand);
+        continue;
       }
       clusterFilters.add(clusterFilter);
       for (Probe probe : plan == null ? List.<Probe>of() : plan.probes()) {
         filtersByIndex.computeIfAbsent(probe.index(), _ -> new ArrayList<>()).add(probe.filter());
       }
     }
-    Filter clusterFilter = Filter.anyOf(clusterFilters);
+    List<Probe> probes = new ArrayList<>();
+    filtersByIndex.forEach(
+        (index, filters) -> probes.add(new Probe(index, Filter.anyOf(filters), coversQuery(index))));
+    if (!unindexedOperands.isEmpty() && !gainsBesideSearch(probes, unindexedOperands)) {
+      return null;
+    }
+    Filter unindexed = Filter.anyOf(unindexedOperands);
     return new IndexPlan(
-        filtersByIndex.entrySet().stream()
-            .map(entry -> new Probe(entry.getKey(), Filter.anyOf(entry.getValue())))
-            .toList(),
-        clusterFilter,
-        clusterFilter.equals(Filter.NONE)
-            && filtersByIndex.keySet().stream().allMatch(this::coversQuery));
+        probes,
+        Filter.anyOf(clusterFilters),
+        Filters.retainDomains(unindexed, Filters.collectColumns(unindexed)),
+        null);
+  }
+
+  /**
+   * Whether {@code probes} save enough if the base layout is still searched for {@code operands}.
+   * A locator would only add a round trip, and a search for a frequent value is a scan of all rows.
+   */
+  private boolean gainsBesideSearch(List<Probe> probes, List<Filter> operands) {
+    return !probes.isEmpty()
+        && probes.stream().allMatch(probe -> probe.isCovering() && seeksKeyList(probe))
+        && operands.stream()
+            .allMatch(operand -> KeyLists.seeksRareValues(pruner, operand, baseReads));
+  }
+
+  private static boolean seeksKeyList(Probe probe) {
+    return HashedKeys.countKeys(probe.getKeys()) >= 0;
   }
 
   /** Returns a superset of {@code filter} on the first cluster column, or null if it has none. */
@@ -186,8 +214,9 @@ final class IndexPlanner {
   }
 
   private long estimateRows(IndexPlan plan) {
+    List<PartRead> searchedReads =
+        plan.searchesBase() ? baseReads : plan.getCoverage(table).selectUncoveredReads(baseReads);
     return pruner.estimateRows(selectParts(plan))
-        + PartRead.sumRows(plan.getCoverage(table).selectUncoveredReads(baseReads))
-            / LookupPolicy.PROBED_ROWS_PER_COST;
+        + PartRead.sumRows(searchedReads) / LookupPolicy.PROBED_ROWS_PER_COST;
   }
 }

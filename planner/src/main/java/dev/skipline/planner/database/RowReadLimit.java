@@ -23,6 +23,10 @@ public final class RowReadLimit {
     maxRowCount = rowCount;
   }
 
+  public boolean isSet() {
+    return maxRowCount != Long.MAX_VALUE;
+  }
+
   /**
    * Ignores the scans of a table, since reaching the limit would reveal a row that a view hides.
    */

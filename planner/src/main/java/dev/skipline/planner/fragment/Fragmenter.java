@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fragmenter {
   /** Up to this limit each task sends its first rows, and beyond it a sort partitions by range. */
-  private static final long MAX_TOP_ROWS = 1 << 16;
+  public static final long MAX_TOP_ROWS = 1 << 16;
 
   private static final int MAX_FILTERED_GROUP_ROWS = 1 << 12;
 

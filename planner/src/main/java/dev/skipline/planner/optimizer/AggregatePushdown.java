@@ -11,6 +11,7 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +146,7 @@ final class AggregatePushdown {
     if (split.losesExactValues
         || split.lowerKeys.isEmpty()
         || hasNearlyUniqueKey(table, split.lowerKeys.keySet(), estimates)
+        || identifiesEvents(table, split.lowerKeys.keySet(), estimates)
         || (hasLargeInput
             && 2 * estimates.estimateGroups(table, List.copyOf(split.lowerKeys.keySet()))
                 > estimates.estimateRows(table))) {
@@ -170,6 +173,26 @@ final class AggregatePushdown {
                     && key.type().kind().isInteger()
                     && 2 * estimates.estimateGroups(table, List.of(key))
                         > estimates.estimateRows(table));
+  }
+
+  /**
+   * Whether {@code keys} have a stored timestamp and a column with many values, as in a join of a
+   * subscriber's events by their times. Few rows agree in both.
+   */
+  private static boolean identifiesEvents(
+      Plan table, Set<Expression> keys, RowEstimates estimates) {
+    Map<Boolean, List<Expression>> columnsByIsTimestamp =
+        keys.stream()
+            .filter(ColumnReference.class::isInstance)
+            .collect(
+                Collectors.partitioningBy(key ->
+                    key.type().kind() == TypeKind.TIMESTAMP
+                        || key.type().kind() == TypeKind.TIMESTAMPTZ));
+    return !columnsByIsTimestamp.getOrDefault(true, List.of()).isEmpty()
+        && columnsByIsTimestamp.getOrDefault(false, List.of()).stream()
+            .anyMatch(key ->
+                estimates.estimateGroups(table, List.of(key))
+                    >= OptimizerPolicy.MIN_DEFERRED_JOIN_ROWS);
   }
 
   /**

@@ -62,7 +62,7 @@ final class LookupCosts {
   private final AccessPlan plan;
   private final ReadCosts.Totals totals;
 
-  /** The scans of base rows that no index covers. */
+  /** The scans of base rows for keys that no index covers. */
   private final List<Scan> searches = new ArrayList<>();
 
   private final List<Scan> indexScans = new ArrayList<>();
@@ -79,23 +79,29 @@ final class LookupCosts {
     for (Scan scan : scans) {
       int projectionId = scan.getPart().projectionId();
       if (projectionId == Projection.BASE_ID) {
-        List<PartRead> uncoveredReads = List.of(scan.read());
-        for (IndexPlan indexPlan : indexPlans) {
-          uncoveredReads = indexPlan.getCoverage(table).selectUncoveredReads(uncoveredReads);
-        }
-        if (!uncoveredReads.isEmpty()) {
+        if (isSearch(scan.read(), indexPlans)) {
           searches.add(scan);
         }
       } else if (table.findProjection(projectionId) instanceof Projection.Index) {
         indexScans.add(scan);
         if (indexPlans.stream()
-            .filter(indexPlan -> !indexPlan.isCovering())
             .flatMap(indexPlan -> indexPlan.probes().stream())
-            .anyMatch(probe -> probe.index().id() == projectionId)) {
+            .anyMatch(probe -> !probe.isCovering() && probe.index().id() == projectionId)) {
           locatorScans.add(scan);
         }
       }
     }
+  }
+
+  private boolean isSearch(PartRead baseRead, List<IndexPlan> indexPlans) {
+    List<PartRead> uncoveredReads = List.of(baseRead);
+    for (IndexPlan indexPlan : indexPlans) {
+      if (indexPlan.searchesBase()) {
+        break;
+      }
+      uncoveredReads = indexPlan.getCoverage(table).selectUncoveredReads(uncoveredReads);
+    }
+    return !uncoveredReads.isEmpty();
   }
 
   /** Returns the query's lookup templates, and what its learned indexes have saved. */

@@ -69,9 +69,8 @@ public final class ReadRecorder implements ReadObserver {
   public boolean isCoveredByLearnedIndex() {
     return firstPlan != null
         && firstPlan.listIndexPlans().stream()
-            .filter(IndexPlan::isCovering)
             .flatMap(plan -> plan.probes().stream())
-            .anyMatch(probe -> query.table().isLearned(probe.index().id()));
+            .anyMatch(probe -> probe.isCovering() && query.table().isLearned(probe.index().id()));
   }
 
   /**
