@@ -174,6 +174,16 @@ class LookupTest {
                 .getFirst());
     executeSql(connection, "ALTER TABLE calls DISCARD LOST FILES");
     verifyDisjunctions();
+
+    executeSql(connection, "ALTER SYSTEM SET skipline.learning_threshold = '1ms'");
+    try {
+      waitUntil(
+          "the search for the other operand gets a learned index",
+          () -> explainQuery(sparseSql).get("projections").toString().contains("learned_"));
+      verifyDisjunctions();
+    } finally {
+      executeSql(connection, "ALTER SYSTEM SET skipline.learning_threshold = '1s'");
+    }
   }
 
   /** A tenth of the rows have the same caller and callee, and a tenth have no callee. */

@@ -11,9 +11,11 @@ import dev.skipline.core.type.Decimal128;
 import dev.skipline.core.type.Decimals;
 import dev.skipline.core.vector.UnboxedDecimals;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,10 @@ final class DecimalDivision {
 
   private static final double WEIGHT_UNIT = 1 << WEIGHT_BITS;
 
+  /** A smaller difference of the digit keys gives a scale above {@link Decimal128#MAX_SCALE}. */
+  private static final double MIN_KEY_DIFFERENCE =
+      1 + WEIGHT_UNIT * Math.ceilDiv(Decimals.MIN_SIGNIFICANT_DIGITS - Decimal128.MAX_SCALE, 4);
+
   /** The powers of ten modulo 2^64. */
   private static final long[] WRAPPED_POWERS =
       LongStream.iterate(1, power -> power * 10).limit(2 * Decimal128.MAX_SCALE + 1).toArray();
@@ -60,7 +66,6 @@ final class DecimalDivision {
     long[] exactDivisors = takeUninitializedLongs(length);
     System.arraycopy(right.lows(), 0, exactDivisors, 0, rowCount);
     byte[] scales = new byte[rowCount];
-    IntArrayList boxedRows = new IntArrayList();
     for (int row = 0; row < rowCount; row++) {
       // The subtraction borrows from the exponent unless the dividend's digit is the greater.
       double keyDifference = leftKeys[row] - rightKeys[row] - 1 + ROUNDER;
@@ -73,17 +78,11 @@ final class DecimalDivision {
       scales[row] = (byte) scale;
       dividends[row] *= Decimals.approximatePower(exponent);
       remainders[row] = left.lows()[row] * WRAPPED_POWERS[exponent];
-      double divisor = Math.abs(divisors[row]);
-      double dividend = Math.abs(dividends[row]);
-      if (!(keyDifference > 0
-              && scale <= Decimal128.MAX_SCALE
-              && divisor < MAX_DIVISOR
-              && dividend < MAX_DIVIDEND
-              && dividend < MAX_QUOTIENT * divisor)
-          && Kernels.isPresent(nulls, row)) {
-        boxedRows.add(row);
-      }
     }
+    IntArrayList boxedRows = new IntArrayList();
+    boolean[] skippedRows = nulls == null ? new boolean[length] : Arrays.copyOf(nulls, length);
+    Arrays.fill(skippedRows, rowCount, length, true);
+    findBoxedRows(dividends, divisors, leftKeys, rightKeys, skippedRows, boxedRows);
     long[] uppers = takeUninitializedLongs(length);
     long[] lowers = takeUninitializedLongs(length);
     estimateQuotients(length, dividends, divisors, uppers, lowers);
@@ -103,6 +102,33 @@ final class DecimalDivision {
       output.writeRow(row, quotient);
     }
     return output;
+  }
+
+  /** Adds the rows outside the limits of the lanes, without a branch for each NULL. */
+  private static void findBoxedRows(
+      double[] dividends,
+      double[] divisors,
+      double[] leftKeys,
+      double[] rightKeys,
+      boolean[] skippedRows,
+      IntArrayList boxedRows) {
+    for (int row = 0; row < skippedRows.length; row += DOUBLES.length()) {
+      DoubleVector dividend = DoubleVector.fromArray(DOUBLES, dividends, row).abs();
+      DoubleVector divisor = DoubleVector.fromArray(DOUBLES, divisors, row).abs();
+      long boxedLanes =
+          DoubleVector.fromArray(DOUBLES, leftKeys, row)
+              .sub(DoubleVector.fromArray(DOUBLES, rightKeys, row))
+              .compare(GE, MIN_KEY_DIFFERENCE)
+              .and(divisor.lt(MAX_DIVISOR))
+              .and(dividend.lt(MAX_DIVIDEND))
+              .and(dividend.lt(divisor.mul(MAX_QUOTIENT)))
+              .or(VectorMask.fromArray(DOUBLES, skippedRows, row))
+              .not()
+              .toLong();
+      for (; boxedLanes != 0; boxedLanes &= boxedLanes - 1) {
+        boxedRows.add(row + Long.numberOfTrailingZeros(boxedLanes));
+      }
+    }
   }
 
   /** Returns the digit keys: 0 for zero, and NaN where doubles cannot tell the digit. */
