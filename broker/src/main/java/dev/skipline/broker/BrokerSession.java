@@ -3,6 +3,7 @@ package dev.skipline.broker;
 import dev.skipline.broker.admission.Admission;
 import dev.skipline.broker.admission.Permit;
 import dev.skipline.broker.admission.WorkCost;
+import dev.skipline.catalog.OptimisticRead;
 import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.core.error.SqlException;
@@ -33,6 +34,14 @@ record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator load
   @Override
   public Snapshot openCachedSnapshot() {
     return broker.createSnapshot(catalog.leaseCachedState());
+  }
+
+  @Override
+  public @Nullable OptimisticSnapshot openOptimisticSnapshot() {
+    OptimisticRead read = catalog.startOptimisticRead();
+    return read == null
+        ? null
+        : new OptimisticSnapshot(broker.createSnapshot(read.lease()), read.isCurrent());
   }
 
   @Override

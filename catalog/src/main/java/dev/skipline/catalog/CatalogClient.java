@@ -60,6 +60,12 @@ public final class CatalogClient implements Catalog, AutoCloseable {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(2);
 
+  /** An older state is not read optimistically: the catalog is slow, or the leases may expire. */
+  private static final Duration MAX_OPTIMISTIC_AGE = RENEWAL_INTERVAL.multipliedBy(2);
+
+  /** The time without optimistic reads after a change, which bounds the share that fails. */
+  private static final Duration OPTIMISTIC_BACKOFF = Duration.ofMillis(250);
+
   private final CatalogConnection connection;
   private final @Nullable NodeConfig broker;
   private final MetricsSampler sampler = new MetricsSampler();
@@ -92,6 +98,10 @@ public final class CatalogClient implements Catalog, AutoCloseable {
 
   /** Written only by the running read. */
   private volatile CatalogState state;
+
+  // The interval in which an optimistic read may start.
+  private volatile long optimisticStartNanos = System.nanoTime();
+  private volatile long optimisticEndNanos = optimisticStartNanos;
 
   public CatalogClient(RpcClient rpc, List<NodeAddress> members) {
     this(rpc, members, CatalogState.EMPTY);
@@ -146,6 +156,29 @@ public final class CatalogClient implements Catalog, AutoCloseable {
               () -> retryRead(error, deadlineNanos), Thread::startVirtualThread));
     }
     return leaseCachedState();
+  }
+
+  /** Starts a linearizable read, or returns null if the cached state is likely to be outdated. */
+  @Nullable OptimisticRead startOptimisticRead() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - optimisticStartNanos < 0 || nowNanos - optimisticEndNanos >= 0) {
+      return null;
+    }
+    CatalogLease cached = leaseCachedState();
+    CompletableFuture<CatalogState> latest = startNextRead(reader).thenApply(_ -> state);
+    return new OptimisticRead(
+        new CatalogLease(cached.getState(), latest::join, cached::close),
+        latest.thenApply(current -> {
+          boolean isCurrent = OptimisticRead.areEquivalent(cached.getState(), current);
+          if (!isCurrent) {
+            suspendOptimisticReads();
+          }
+          return isCurrent;
+        }));
+  }
+
+  private void suspendOptimisticReads() {
+    optimisticStartNanos = System.nanoTime() + OPTIMISTIC_BACKOFF.toNanos();
   }
 
   synchronized CatalogLease leaseCachedState() {
@@ -274,7 +307,9 @@ public final class CatalogClient implements Catalog, AutoCloseable {
 
   @Override
   public long submitCommand(CatalogCommand command) {
-    return connection.submitCommand(command, WRITE_TIMEOUT);
+    long value = connection.submitCommand(command, WRITE_TIMEOUT);
+    suspendOptimisticReads();
+    return value;
   }
 
   /** Begins an incarnation that records the next ID of a backup, and waits until it serves. */
@@ -377,7 +412,9 @@ public final class CatalogClient implements Catalog, AutoCloseable {
       nextRead = null;
     }
     try {
+      long startNanos = System.nanoTime();
       advanceState(deadlineNanos);
+      optimisticEndNanos = startNanos + MAX_OPTIMISTIC_AGE.toNanos();
       read.complete(Empty.INSTANCE);
     } catch (RuntimeException | Error failure) {
       read.completeExceptionally(failure);

@@ -166,6 +166,11 @@ public final class SessionCatalog implements Catalog {
     return addSteps(client.leaseCachedState());
   }
 
+  /** See {@link CatalogClient#startOptimisticRead}. Returns null if the session has own changes. */
+  public synchronized @Nullable OptimisticRead startOptimisticRead() {
+    return steps.isEmpty() && !hasTemporaryTables() ? client.startOptimisticRead() : null;
+  }
+
   private synchronized CatalogLease addSteps(CatalogLease lease) {
     try {
       // A lease also keeps the files of later states.

@@ -58,7 +58,7 @@ public record JoinInputs(ResultCache cache) {
       Batch rows = reader.get();
       // The entry of its scan serves a smaller input as quickly.
       if (rows != null && entry.isOwned() && rows.rowCount() > JoinPolicy.MAX_LISTED_KEYS) {
-        entry.publishResult(List.of(rows), BYTES_PER_VECTOR_BYTE * rows.estimateBytes());
+        entry.publishResult(List.of(rows), BYTES_PER_VECTOR_BYTE * rows.estimateBytes(), context);
       }
       return rows;
     } finally {
@@ -93,7 +93,8 @@ public record JoinInputs(ResultCache cache) {
       if (entry.isOwned()) {
         entry.publishResult(
             table == null ? List.of() : List.of(table.toRow()),
-            table == null ? 0 : table.estimateBytes());
+            table == null ? 0 : table.estimateBytes(),
+            context);
       }
       return table;
     } finally {

@@ -105,6 +105,7 @@ public final class PlanResults {
       if (!isComputed) {
         recordTableSizes(plan);
       } else if (claim != null) {
+        context.getValidation().awaitSuccess();
         claim.storeValue(NOT_SHARED);
       }
       return cursor;

@@ -269,11 +269,13 @@ public final class ResultCache {
       return batches;
     }
 
-    void publishResult(List<Batch> batches) {
-      publishResult(batches, Batch.sumBytes(batches));
+    void publishResult(List<Batch> batches, QueryContext context) {
+      publishResult(batches, Batch.sumBytes(batches), context);
     }
 
-    void publishResult(List<Batch> batches, long byteCount) {
+    /** Waits until the owner's snapshot is validated. Only published results are shared. */
+    void publishResult(List<Batch> batches, long byteCount, QueryContext context) {
+      context.getValidation().awaitSuccess();
       result.complete(new Outcome(batches, byteCount, false));
     }
 
@@ -323,7 +325,7 @@ public final class ResultCache {
         if (batch == null) {
           cursor.close();
           List<Batch> batches = List.copyOf(buffered);
-          entry.publishResult(batches);
+          entry.publishResult(batches, context);
           listener.accept(batches);
           return new ChargedCursor(batches, context.getMemory());
         }

@@ -322,6 +322,8 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   private @Nullable NamedRelation findInSchema(RelationName name) {
     ComputedTable computed = environment.getComputedTables().get(name);
     if (computed != null) {
+      // Its rows are not a function of the snapshot alone.
+      statement.getContext().getValidation().awaitSuccess();
       return new NamedRelation.Computed(
           name, computed.columns(), reader -> computed.readRows(this, reader, getMemory()));
     }
@@ -403,7 +405,12 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
 
   @Override
   public @Nullable BrokerFunction findFunction(String name) {
-    return functions.computeIfAbsent(name, this::createFunction);
+    BrokerFunction function = functions.computeIfAbsent(name, this::createFunction);
+    if (function != null && function.isVolatile()) {
+      // A restart could not undo its effects.
+      statement.getContext().getValidation().awaitSuccess();
+    }
+    return function;
   }
 
   /** Implements {@code table_id}. An older broker would refuse the COPY option that takes it. */

@@ -112,6 +112,11 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
   }
 
   @Override
+  public void restartStatement(RunningStatement statement) {
+    session.control.addStatement(statement);
+  }
+
+  @Override
   public void removeStatement(RunningStatement statement) {
     session.control.removeStatement(statement);
     manager.history.removeRunning(statement);

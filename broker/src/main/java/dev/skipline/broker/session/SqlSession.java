@@ -57,6 +57,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -209,7 +210,14 @@ final class SqlSession implements Session {
       return cursors.fetchRows(fetch);
     }
     RunningStatement statement = startStatement(parsed.text(), parameters, parseMillis);
-    return statement.runStep(() -> startExecution(parsed, parameters, statement));
+    Supplier<StatementResult> firstStep = () -> startExecution(parsed, parameters, statement);
+    // A transaction cannot undo the staging of its changes or the choice of its snapshot.
+    return parsed.statement() instanceof Query
+            && !transaction.hasPendingChange()
+            && !SettingValues.REPEATABLE_READ.equals(
+                statement.getSettings().getValue(Setting.TRANSACTION_ISOLATION))
+        ? statement.runOptimisticStep(firstStep)
+        : statement.runStep(firstStep);
   }
 
   @Override

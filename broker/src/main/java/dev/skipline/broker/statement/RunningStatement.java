@@ -26,6 +26,7 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
+import dev.skipline.planner.database.SnapshotValidation;
 import dev.skipline.storage.part.Table;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -44,10 +46,16 @@ import org.jspecify.annotations.Nullable;
  * releases them without waiting for the session's thread, which may be blocked on its client.
  */
 public final class RunningStatement implements AutoCloseable, MemoryHolder {
+  /** Bounds the work that a broker wastes, and the claims that it holds, while it is cut off. */
+  private static final long VALIDATION_TIMEOUT_MILLIS = 500;
+
   private final StatementOwner owner;
   private final Settings settings;
-  private final QueryContext context;
-  private final ElapsedTime elapsedTime;
+
+  /** A restart replaces it. */
+  private volatile QueryContext context;
+
+  private ElapsedTime elapsedTime;
   private long maxReturnedRowCount = Long.MAX_VALUE;
 
   /** Held during each step, and to finish. */
@@ -58,7 +66,8 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private List<Constant> parameters;
   private final Instant startTime = Instant.now();
   private final long startNanos = System.nanoTime();
-  private final @Nullable Future<?> timeout;
+  private final long parseMillis;
+  private @Nullable Future<?> timeout;
   private @Nullable SharedSnapshot snapshot;
 
   /** Current even if the snapshot is that of an earlier statement. */
@@ -71,6 +80,11 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private @Nullable Runnable resultCloser;
   private boolean logsSuccess = true;
   private boolean acceptsCachedSnapshot;
+  private boolean acceptsOptimisticSnapshot;
+
+  /** Whether the read of an optimistic snapshot has brought the cached state up to date. */
+  private volatile boolean hasReadCatalog;
+
   private volatile boolean finished;
   private volatile boolean isSuspended;
   private volatile long loadVersion;
@@ -83,26 +97,32 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       String text,
       List<Constant> parameters,
       long parseMillis) {
-    WorkloadSettings workloads = owner.getDatabase().getWorkloadSettings();
-    long limitMillis =
-        limitTimeout(settings, workloads.getGroupProfile(owner.getLoginUser().name()));
-    long timeoutMillis = limitMillis == 0 ? 0 : Math.max(1, limitMillis - parseMillis);
     this.owner = owner;
     this.settings = settings;
     this.text = text;
     this.parameters = parameters;
+    this.parseMillis = parseMillis;
+    createContext(parseMillis);
+  }
+
+  private void createContext(long usedMillis) {
+    WorkloadSettings workloads = owner.getDatabase().getWorkloadSettings();
+    long limitMillis =
+        limitTimeout(settings, workloads.getGroupProfile(owner.getLoginUser().name()));
+    long timeoutMillis = limitMillis == 0 ? 0 : Math.max(1, limitMillis - usedMillis);
     WorkloadGroup group = owner.resolveGroup(workloads);
-    context =
+    QueryContext created =
         new QueryContext(
             settings.isEnabled(Setting.PRUNING),
             settings.isEnabled(Setting.CACHE),
             owner.createStatementBudget(group),
             timeoutMillis,
             group);
+    context = created;
     timeout =
         timeoutMillis == 0
             ? null
-            : owner.scheduleTask(() -> context.cancel(createTimeoutError()), timeoutMillis);
+            : owner.scheduleTask(() -> created.cancel(createTimeoutError()), timeoutMillis);
     context.setUserName(owner.getLoginUser().name());
     context.getMemory().setHolder(this);
     elapsedTime = context.getStatistics().getElapsedTime();
@@ -180,11 +200,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       elapsedTime.beginWait(ElapsedTime.Wait.CATALOG);
       SharedSnapshot latest;
       try {
-        latest =
-            new SharedSnapshot(
-                acceptsCachedSnapshot
-                    ? getDatabase().openCachedSnapshot()
-                    : getDatabase().openSnapshot(context));
+        latest = new SharedSnapshot(openSnapshot());
       } finally {
         elapsedTime.endWait(ElapsedTime.Wait.CATALOG);
         context
@@ -203,6 +219,34 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       readRowLimits();
     }
     return snapshot.snapshot;
+  }
+
+  private Snapshot openSnapshot() {
+    if (acceptsCachedSnapshot || hasReadCatalog) {
+      return getDatabase().openCachedSnapshot();
+    }
+    SessionDatabase.OptimisticSnapshot optimistic =
+        acceptsOptimisticSnapshot ? getDatabase().openOptimisticSnapshot() : null;
+    if (optimistic == null) {
+      return getDatabase().openSnapshot(context);
+    }
+    long readNanos = System.nanoTime();
+    QueryStatistics statistics = context.getStatistics();
+    SnapshotValidation validation = context.getValidation();
+    validation.beginValidation();
+    Future<?> validationTimeout =
+        owner.scheduleTask(() -> validation.completeValidation(false), VALIDATION_TIMEOUT_MILLIS);
+    var _ =
+        optimistic
+            .isCurrent()
+            .whenComplete((isCurrent, failure) -> {
+              hasReadCatalog = failure == null;
+              statistics.addCount(
+                  QueryStatistics.Counter.CATALOG_READ_NANOS, System.nanoTime() - readNanos);
+              validation.completeValidation(failure == null && isCurrent);
+              validationTimeout.cancel(false);
+            });
+    return optimistic.snapshot();
   }
 
   /** Lets the snapshot's files be deleted while a long statement that reads none of them runs. */
@@ -353,13 +397,67 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
               ? new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
               : SqlException.from(failure);
       context.cancel(error);
-      finish(error.getState().getCode());
+      // An error may be due to an outdated snapshot.
+      context.getValidation().completeValidation(false);
+      if (!context.getValidation().hasFailed()) {
+        finish(error.getState().getCode());
+      }
       throw error;
     } finally {
       owner.getSessionClock().endWork();
       elapsedTime.beginWait(ElapsedTime.Wait.CLIENT);
       activity.endWork();
       lock.unlock();
+    }
+  }
+
+  /**
+   * Runs the first step of a query, which ends with {@link #attachCursor}, perhaps on an optimistic
+   * snapshot. If its {@link SnapshotValidation} fails, the step runs once more, on a current one.
+   */
+  public <T> T runOptimisticStep(Supplier<T> step) {
+    lock.lock();
+    try {
+      acceptsOptimisticSnapshot = true;
+      try {
+        return runStep(step);
+      } catch (SqlException failure) {
+        if (!context.getValidation().hasFailed()) {
+          throw failure;
+        }
+      }
+      releaseResources();
+      rights = null;
+      loadVersion = 0;
+      acceptsOptimisticSnapshot = false;
+      long discardedNanos = getElapsedNanos();
+      createContext(parseMillis + TimeUnit.NANOSECONDS.toMillis(discardedNanos));
+      elapsedTime.addWait(ElapsedTime.Wait.CATALOG, discardedNanos);
+      context.getStatistics().addCount(QueryStatistics.Counter.CATALOG_READ_NANOS, discardedNanos);
+      owner.restartStatement(this);
+      return runStep(step);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Computes the first batch while the snapshot is validated, and returns once that succeeds. */
+  private BatchCursor awaitValidation(BatchCursor rows) {
+    SnapshotValidation validation = context.getValidation();
+    try {
+      BatchCursor validated = rows;
+      if (validation.isPending()) {
+        PrefetchCursor prefetched = new PrefetchCursor(rows);
+        if (prefetched.hasFailed()) {
+          validation.completeValidation(false);
+        }
+        validated = prefetched;
+      }
+      validation.awaitSuccess();
+      return validated;
+    } catch (RuntimeException | Error failure) {
+      rows.close();
+      throw failure;
     }
   }
 
@@ -374,7 +472,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
    */
   public BatchCursor attachCursor(BatchCursor rows) {
     MemoryReservation outputMemory = new MemoryReservation(owner.getSessionMemory());
-    cursor = new OutputCursor(rows, outputMemory);
+    cursor = new OutputCursor(awaitValidation(rows), outputMemory);
     attachResult(cursor::close);
     return new BatchCursor() {
 

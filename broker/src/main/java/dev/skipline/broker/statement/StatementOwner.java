@@ -42,6 +42,9 @@ public interface StatementOwner {
 
   Future<?> scheduleTask(Runnable task, long delayMillis);
 
+  /** Applies the session's cancel requests to the context with which {@code statement} restarts. */
+  void restartStatement(RunningStatement statement);
+
   /** Called once, after {@code statement} has released its resources. */
   void removeStatement(RunningStatement statement);
 

@@ -206,7 +206,7 @@ public final class LearningReader {
   }
 
   private void logScans(boolean isAborted) {
-    if (log != null) {
+    if (log != null && context.getValidation().awaitOutcome()) {
       WorkloadLog target = log;
       log = null;
       try {

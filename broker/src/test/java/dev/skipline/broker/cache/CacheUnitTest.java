@@ -3,10 +3,12 @@ package dev.skipline.broker.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.filter.Filter;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
@@ -26,6 +28,8 @@ class CacheUnitTest {
           .toList();
 
   private final ResultCache cache = new ResultCache(1 << 24);
+  private final QueryContext context =
+      new QueryContext(true, true, new MemoryBudget("query", 1 << 20, null));
   private final Table table =
       new Table(
           new TableSchema(1, "events", 1, List.of(), null, List.of(), List.of(), 0),
@@ -64,7 +68,7 @@ class CacheUnitTest {
   @Test
   void keepsUsingCachedBlocksOncePartialsProveSmall() {
     List<ResultCache.Key> keys = listKeys(PARTS, ResultCache.PartialSize.UNKNOWN);
-    keys.forEach(key -> cache.acquireEntry(key).publishResult(List.of()));
+    keys.forEach(key -> cache.acquireEntry(key).publishResult(List.of(), context));
     assertThat(listKeys(PARTS, ResultCache.PartialSize.SMALL))
         .hasSize(9)
         .containsExactlyInAnyOrderElementsOf(keys);
@@ -73,7 +77,7 @@ class CacheUnitTest {
   @Test
   void keepsUsingCachedPartsWhateverTheirSize() {
     List<ResultCache.Key> keys = listKeys(PARTS, ResultCache.PartialSize.SMALL);
-    keys.subList(2, keys.size()).forEach(key -> cache.acquireEntry(key).publishResult(List.of()));
+    keys.subList(2, keys.size()).forEach(key -> cache.acquireEntry(key).publishResult(List.of(), context));
     assertThat(listKeys(PARTS, ResultCache.PartialSize.UNKNOWN)).isEqualTo(keys);
   }
 

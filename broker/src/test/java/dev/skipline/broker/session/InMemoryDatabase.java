@@ -43,10 +43,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A database in this process that scans every row and records the table queries it receives. */
 final class InMemoryDatabase implements SessionDatabase {
@@ -55,6 +57,11 @@ final class InMemoryDatabase implements SessionDatabase {
   final List<TableQuery> queries = new CopyOnWriteArrayList<>();
   final List<String> committedLoadIds = new ArrayList<>();
   final AtomicInteger openResourceCount = new AtomicInteger();
+
+  /** The outcome of optimistic snapshots; null to open none. */
+  @Nullable CompletableFuture<Boolean> validation;
+
+  Runnable queryListener = () -> {};
 
   private final Map<String, Table> tables = new HashMap<>();
   private final Map<String, List<Batch>> batchesByTable = new HashMap<>();
@@ -66,6 +73,16 @@ final class InMemoryDatabase implements SessionDatabase {
 
   @Override
   public Snapshot openSnapshot(QueryContext context) {
+    return openCachedSnapshot();
+  }
+
+  @Override
+  public @Nullable OptimisticSnapshot openOptimisticSnapshot() {
+    return validation == null ? null : new OptimisticSnapshot(openCachedSnapshot(), validation);
+  }
+
+  @Override
+  public Snapshot openCachedSnapshot() {
     openResourceCount.incrementAndGet();
     return new Snapshot() {
       @Override
@@ -86,6 +103,7 @@ final class InMemoryDatabase implements SessionDatabase {
       @Override
       public BatchCursor executeQuery(TableQuery query, QueryContext queryContext) {
         queries.add(query);
+        queryListener.run();
         return BatchCursor.of(scanTable(query, queryContext.getMemory()));
       }
 
@@ -285,11 +303,6 @@ final class InMemoryDatabase implements SessionDatabase {
 
   @Override
   public void dropTemporaryTables() {}
-
-  @Override
-  public Snapshot openCachedSnapshot() {
-    throw new UnsupportedOperationException("openCachedSnapshot");
-  }
 
   @Override
   public void stageChanges(long loadVersion, Runnable action) {

@@ -117,6 +117,11 @@ public final class ElapsedTime {
     }
   }
 
+  /** Adds time that passed before this clock started. */
+  public synchronized void addWait(Wait wait, long nanos) {
+    waitNanos[wait.ordinal()] += nanos;
+  }
+
   /** Ends the statement. */
   public synchronized void stopClock() {
     chargeTime();

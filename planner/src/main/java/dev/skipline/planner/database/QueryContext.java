@@ -35,6 +35,7 @@ public final class QueryContext {
   private final Queue<String> notices = new ConcurrentLinkedQueue<>();
   private final Cancellation cancellation = new Cancellation();
   private final RowReadLimit rowReadLimit = new RowReadLimit(cancellation);
+  private final SnapshotValidation validation;
   private final long startNanos = System.nanoTime();
   private final long timeoutMillis;
   private final ResourceAccount account;
@@ -58,6 +59,7 @@ public final class QueryContext {
       WorkloadGroup group) {
     account = new ResourceAccount(group);
     statistics = new QueryStatistics(account::getCpuNanos);
+    validation = new SnapshotValidation(cancellation, statistics.getElapsedTime());
     this.timeoutMillis = timeoutMillis;
     this.pruningEnabled = pruningEnabled;
     this.cacheEnabled = pruningEnabled && cacheEnabled;
@@ -203,6 +205,10 @@ public final class QueryContext {
 
   public RowReadLimit getRowReadLimit() {
     return rowReadLimit;
+  }
+
+  public SnapshotValidation getValidation() {
+    return validation;
   }
 
   public boolean hasReturnedRows() {

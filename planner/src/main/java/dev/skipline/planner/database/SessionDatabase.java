@@ -5,6 +5,7 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,19 @@ import org.jspecify.annotations.Nullable;
 public interface SessionDatabase extends Database {
   /** Like {@link #openSnapshot} without waiting, so it is only as new as the latest snapshot. */
   Snapshot openCachedSnapshot();
+
+  /**
+   * A cached snapshot; see {@link SnapshotValidation}.
+   *
+   * @param isCurrent whether it is equivalent to the result of {@link #openSnapshot}. Once that is
+   *     known, {@link #openCachedSnapshot} is as new as that result.
+   */
+  record OptimisticSnapshot(Snapshot snapshot, CompletableFuture<Boolean> isCurrent) {}
+
+  /** Does not wait. Returns null if the caller should use {@link #openSnapshot} instead. */
+  default @Nullable OptimisticSnapshot openOptimisticSnapshot() {
+    return null;
+  }
 
   /** Whether every node supports staged changes, INSERT, TRUNCATE and NOT NULL. */
   boolean supportsStaging();
