@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 public record OptimisticRead(CatalogLease lease, CompletableFuture<Boolean> isCurrent) {
   /**
    * Returns whether every query of tables has the same outcome in both states. Compaction, repair,
-   * learned projections, open writes and membership make no difference.
+   * learned parts, open writes and membership make no difference.
    */
   @SuppressWarnings("ReferenceEquality") // An entry keeps the objects that it does not change.
   static boolean areEquivalent(CatalogState earlier, CatalogState later) {
@@ -28,15 +28,17 @@ public record OptimisticRead(CatalogLease lease, CompletableFuture<Boolean> isCu
             && earlier.learning() == later.learning()
             && earlier.erasures() == later.erasures()
             && (earlier.tables() == later.tables()
-                || haveSameSchemas(earlier.tables(), later.tables())));
+                || haveSameDefinitions(earlier.tables(), later.tables())));
   }
 
-  private static boolean haveSameSchemas(Map<String, Table> earlier, Map<String, Table> later) {
+  private static boolean haveSameDefinitions(Map<String, Table> earlier, Map<String, Table> later) {
     return earlier.size() == later.size()
         && earlier.entrySet().stream()
             .allMatch(entry -> {
               Table table = later.get(entry.getKey());
-              return table != null && table.schema().equals(entry.getValue().schema());
+              return table != null
+                  && table.schema().equals(entry.getValue().schema())
+                  && table.learnedProjections().equals(entry.getValue().learnedProjections());
             });
   }
 }

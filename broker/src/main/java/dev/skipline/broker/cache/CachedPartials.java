@@ -152,7 +152,7 @@ final class CachedPartials {
         builder.shared = shared;
         missing.add(builder);
       } else {
-        builder.entry.publishResult(partials);
+        builder.entry.publishResult(partials, context);
         partials.forEach(consumer);
       }
     }
@@ -270,7 +270,7 @@ final class CachedPartials {
     void flushPartials() {
       if (complete) {
         mergePartials();
-        entry.publishResult(partials);
+        entry.publishResult(partials, context);
         if (shared != null) {
           shared.offerPartials(unit, partials, receivedBytes);
         }

@@ -175,7 +175,7 @@ public final class PeriodResults {
       boolean isOwned = entries.get(index).isOwned();
       List<Batch> groups = isOwned && shared != null ? shared.findPartials(period.unit) : null;
       if (groups != null) {
-        entries.get(index).publishResult(groups);
+        entries.get(index).publishResult(groups, context);
         result.addAll(groups);
       }
       if (isOwned && groups == null) {
@@ -198,7 +198,7 @@ public final class PeriodResults {
         Period period = periods.get(index);
         List<Batch> groups = selectGroups(computed, keyIndex, period.coverage.keys());
         if (Batch.sumBytes(groups) <= cache.getMaxEntryBytes()) {
-          entries.get(index).publishResult(groups);
+          entries.get(index).publishResult(groups, context);
           if (shared != null) {
             shared.offerPartials(period.unit, groups, 0);
           }
