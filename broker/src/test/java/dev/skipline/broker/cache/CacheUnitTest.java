@@ -77,7 +77,8 @@ class CacheUnitTest {
   @Test
   void keepsUsingCachedPartsWhateverTheirSize() {
     List<ResultCache.Key> keys = listKeys(PARTS, ResultCache.PartialSize.SMALL);
-    keys.subList(2, keys.size()).forEach(key -> cache.acquireEntry(key).publishResult(List.of(), context));
+    keys.subList(2, keys.size())
+        .forEach(key -> cache.acquireEntry(key).publishResult(List.of(), context));
     assertThat(listKeys(PARTS, ResultCache.PartialSize.UNKNOWN)).isEqualTo(keys);
   }
 

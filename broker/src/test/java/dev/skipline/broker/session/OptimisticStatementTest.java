@@ -33,7 +33,8 @@ class OptimisticStatementTest extends SessionFixture {
     database.queryListener = () -> validation.complete(false);
     runSql("SELECT count(*) FROM calls");
     assertThat(database.queries).hasSizeLessThanOrEqualTo(2);
-    assertThat(runSql("SELECT state FROM system.queries WHERE query = 'SELECT count(*) FROM calls'"))
+    assertThat(
+            runSql("SELECT state FROM system.queries WHERE query = 'SELECT count(*) FROM calls'"))
         .containsExactly("finished");
   }
 
