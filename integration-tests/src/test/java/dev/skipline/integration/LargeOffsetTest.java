@@ -84,9 +84,7 @@ class LargeOffsetTest {
       faults.loadRows(
           "samples", "lost", StorageFaults.generateCsv(500, id -> -id + ",2026-04-01Z,,0,,,,,,,"));
       List<String> segmentIds =
-          queryRows(
-              connection,
-              "SELECT segment_id FROM system.segments WHERE day = '2026-04-01'");
+          queryRows(connection, "SELECT segment_id FROM system.segments WHERE day = '2026-04-01'");
       for (String segmentId : segmentIds) {
         faults.deleteAllCopies(segmentId);
       }

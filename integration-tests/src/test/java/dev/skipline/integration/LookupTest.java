@@ -145,7 +145,8 @@ class LookupTest {
     // The busy caller is in most pages of the base layout.
     assertThat(explainQuery(sparseSql).get("rows_read").asLong()).isLessThan(LARGE_DAY_ROWS / 4);
     verifyDisjunctions();
-    assertThat(explainQuery("SELECT id FROM calls WHERE caller = 7 OR amount > 5").get("projections"))
+    assertThat(
+            explainQuery("SELECT id FROM calls WHERE caller = 7 OR amount > 5").get("projections"))
         .isEmpty();
 
     executeSql(connection, "CREATE INDEX by_callee ON calls (callee)");
@@ -203,7 +204,9 @@ class LookupTest {
       verifyQuery("SELECT ts, id, callee" + where);
       verifyQuery("SELECT ts, id" + where + " ORDER BY ts DESC, id LIMIT 9");
       verifyQuery(
-          "SELECT callee, count(*), sum(amount)" + where + " GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5");
+          "SELECT callee, count(*), sum(amount)"
+              + where
+              + " GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5");
     }
   }
 

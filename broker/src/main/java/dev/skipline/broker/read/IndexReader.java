@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the base reads of one query by reads through indexes. An index that stores every column
- * of the query replaces the base layout for its keys, and any other narrows the scan to its hits. The loads that
- * a learned index lacks go to the next index, and finally to the base layout.
+ * of the query replaces the base layout for its keys, and any other narrows the scan to its hits.
+ * The loads that a learned index lacks go to the next index, and finally to the base layout.
  */
 public final class IndexReader {
   private final PartScanner scanner;

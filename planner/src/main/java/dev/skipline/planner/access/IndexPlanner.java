@@ -166,8 +166,8 @@ final class IndexPlanner {
       }
     }
     List<Probe> probes = new ArrayList<>();
-    filtersByIndex.forEach(
-        (index, filters) -> probes.add(new Probe(index, Filter.anyOf(filters), coversQuery(index))));
+    filtersByIndex.forEach((index, filters) ->
+        probes.add(new Probe(index, Filter.anyOf(filters), coversQuery(index))));
     if (!unindexedOperands.isEmpty() && !gainsBesideSearch(probes, unindexedOperands)) {
       return null;
     }
@@ -180,8 +180,8 @@ final class IndexPlanner {
   }
 
   /**
-   * Whether {@code probes} save enough if the base layout is still searched for {@code operands}.
-   * A locator would only add a round trip, and a search for a frequent value is a scan of all rows.
+   * Whether {@code probes} save enough if the base layout is still searched for {@code operands}. A
+   * locator would only add a round trip, and a search for a frequent value is a scan of all rows.
    */
   private boolean gainsBesideSearch(List<Probe> probes, List<Filter> operands) {
     return !probes.isEmpty()

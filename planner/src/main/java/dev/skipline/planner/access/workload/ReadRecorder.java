@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.planner.access.AccessPlan;
-import dev.skipline.planner.access.IndexPlan;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.ReadObserver;
 import dev.skipline.planner.access.ScanTask;
