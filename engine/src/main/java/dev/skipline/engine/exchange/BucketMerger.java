@@ -24,6 +24,10 @@ final class BucketMerger implements AutoCloseable {
 
   private final boolean isTransient;
 
+  BucketMerger(GroupMerge merge, MemoryBudget budget) {
+    this(merge, false, budget);
+  }
+
   /** {@code isTransient} is {@link Fragment#aggregatesInput}. */
   BucketMerger(GroupMerge merge, boolean isTransient, MemoryBudget budget) {
     this.isTransient = isTransient;
