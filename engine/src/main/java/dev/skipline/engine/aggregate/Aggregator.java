@@ -154,7 +154,12 @@ public final class Aggregator implements AutoCloseable {
 
   /** Like {@link #addInput}, for a caller that has no {@link ScratchArrays} of its own. */
   public void addInputWithScratch(IntFunction<Vector> columns, int rowCount) {
-    runWithScratch(() -> addInput(columns, rowCount));
+    if (rowCount > TRANSIENT_BATCH_ROWS) {
+      // Its arrays would not stay in the CPU cache, but would stay charged.
+      addInput(columns, rowCount);
+    } else {
+      runWithScratch(() -> addInput(columns, rowCount));
+    }
   }
 
   /** The same for {@link #mergePartial} of a batch that is not packed. */
