@@ -5,8 +5,21 @@ import static dev.skipline.integration.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.CatalogLease;
 import dev.skipline.cli.admin.AdminCommand;
 import dev.skipline.cli.admin.BackupCommand;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.server.node.CatalogAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,6 +41,7 @@ class ErasureTest {
 
   private static final String KEPT_NUMBER = "+35799000008";
   private static final String RULE_LITERAL = "+4479460013";
+  private static final String LEGACY_LITERAL = "+4479460027";
   private static final String LAST_ERASURE =
       " FROM system.erasures ORDER BY erasure_id DESC LIMIT 1";
 
@@ -176,6 +190,10 @@ class ErasureTest {
             return !queryRows(connection, templates).equals(List.of("0"));
           });
     }
+    createPinnedRollup(LEGACY_LITERAL);
+    createPinnedRollup("qz");
+    assertThat(cluster.queryRows(learned.formatted("learned_projections", LEGACY_LITERAL)))
+        .containsExactly("1");
     cluster.killNodes("broker-2");
     cluster.executeSql("DELETE FROM dropped WHERE tower = 5 WITH PURGE; DROP TABLE dropped");
     cluster.waitUntilResult(
@@ -195,8 +213,10 @@ class ErasureTest {
     cluster.waitUntilResult("SELECT state" + LAST_ERASURE, "complete");
     // The next queries name the literal, and so put it into the query log again.
     assertThat(findTraces(RULE_LITERAL)).isEmpty();
-    assertThat(cluster.queryRows(learned.formatted("learned_projections", RULE_LITERAL)))
+    assertThat(cluster.queryRows(learned.formatted("learned_projections", LEGACY_LITERAL)))
         .containsExactly("0");
+    assertThat(cluster.queryRows(learned.formatted("learned_projections", "qz")))
+        .containsExactly("1");
     assertThat(cluster.queryRows(templates)).containsExactly("0");
   }
 
@@ -204,6 +224,37 @@ class ErasureTest {
   @Order(5)
   void leavesNoLiteralOfALearnedQueryInTheCatalogHistory() throws Exception {
     assertThat(findTraces(RULE_LITERAL)).allMatch(file -> file.contains("/query-log/"));
+  }
+
+  /** Creates a learned rollup by {@code coalesce(number, literal)}, as release 0.2.0 could. */
+  private static void createPinnedRollup(String literal) throws Exception {
+    CatalogAccess access = cluster.getLocalCluster().getCatalogAccess();
+    try (RpcClient rpc = new RpcClient(access.readClusterSecret());
+        CatalogClient catalog = new CatalogClient(rpc, access.listMembers());
+        CatalogLease lease = catalog.readState()) {
+      TableSchema table = lease.getState().tables().get("restored").schema();
+      Expression key =
+          new Expression.Call(
+              "coalesce",
+              List.of(
+                  table.getColumn(2).toReference(),
+                  new Expression.Constant(literal, DataType.TEXT)),
+              DataType.TEXT);
+      var template =
+          new GroupTemplate(
+              table.id(),
+              List.of(key),
+              List.of(AggregateCall.COUNT_ROWS),
+              Timestamps.MICROS_PER_DAY);
+      Projection rollup =
+          Projection.Rollup.create(
+              "", template.listRollupKeys(table), template.aggregates(), "", null);
+      catalog.changeSchema(
+          new SchemaChange.CreateLearnedProjection(
+              table.id(),
+              new LearnedProjection(
+                  rollup, LearnedProjection.ALL_DAYS, 1, LearnedProjection.Mode.PINNED, null)));
+    }
   }
 
   private static void createCalls(String table) throws Exception {

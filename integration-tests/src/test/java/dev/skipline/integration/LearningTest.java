@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import java.io.StringReader;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -38,6 +40,9 @@ class LearningTest {
   private static final int ROW_COUNT = DAY_COUNT * ROWS_PER_DAY;
   private static final int ACCOUNT_COUNT = 30_000;
   private final LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(DAY_COUNT + 1);
+
+  private static final String LEARNED_PARTS =
+      "SELECT part_id FROM system.parts WHERE projection_name IS NOT NULL";
 
   // Each template takes a number from 0 to 5.
   private static final String PLAIN_ROLLUP =
@@ -300,6 +305,123 @@ class LearningTest {
     });
   }
 
+  @Test
+  void deletesAndErasuresKeepLearnedPartsCurrent() throws Throwable {
+    // The planted rows are in a rollup's key, in an index's key, and in its rows without a key.
+    String plantedValue = "planted-4471";
+    executeSql(connection, "ALTER TABLE events ADD session text");
+    executeSql(
+        connection,
+        """
+        INSERT INTO events SELECT ts, site, kind, CASE WHEN account = 4000 THEN '%1$s' ELSE plan END,
+          account, amount, device, CASE WHEN amount %% 2 = 0 THEN
+            CASE WHEN account = 4000 THEN '%1$s' ELSE 's' || account END END
+        FROM (SELECT ts, site, kind, plan, CASE WHEN account < 50 THEN 4000 ELSE account END AS account,
+          amount, device FROM events WHERE account < 15000) AS copied
+        """
+            .formatted(plantedValue));
+    List<String> templates = new ArrayList<>(allTemplates);
+    templates.add("SELECT ts, plan FROM events WHERE session IN ('s100%1$d', 's200%1$d')");
+    waitUntilLearned(templates);
+    List<ThrowingCallable> sequences = new ArrayList<>();
+    sequences.add(() -> {
+      verifyDeletions(templates, "amount %% 7 = %d".formatted(random.nextInt(7)));
+      restoreLastRemoval();
+    });
+    sequences.add(() -> {
+      loadRows(2, 500);
+      verifyDeletions(templates, "account IN (1000, 2001, 3002) AND amount > 50", "site = 3");
+    });
+    sequences.add(() -> {
+      // The view is a finer source of the rollups, and a load of one day loses all its rows.
+      cluster.copyCsv("events", firstDay + " 01:00Z,1,k1,p1,1001,777,1,s1001\n");
+      cluster.executeSql(
+          "CREATE MATERIALIZED VIEW totals AS SELECT date_trunc('hour', ts), site, kind, plan, count(*), sum(amount), max(amount) FROM events GROUP BY 1, 2, 3, 4");
+      cluster.executeSql("DELETE FROM events WHERE amount > 190");
+      cluster.executeSql("DROP MATERIALIZED VIEW totals");
+    });
+    sequences.add(() -> {
+      deleteAnyLearnedFiles();
+      cluster.executeSql("DELETE FROM events WHERE account % 11 = " + random.nextInt(11));
+    });
+    sequences.add(() -> {
+      verifyDeletions(templates, "account % 1000 = 1 AND amount < 99 WITH PURGE");
+      deleteAnyLearnedFiles();
+    });
+    Collections.shuffle(sequences, random);
+    for (ThrowingCallable sequence : sequences) {
+      sequence.call();
+      verifyQueries(templates);
+    }
+
+    Path directory = cluster.getLocalCluster().getDirectory();
+    assertThat(TraceFinder.findFiles(directory, plantedValue))
+        .anyMatch(file -> file.contains("/files/"));
+    verifyDeletions(templates, "account = 4000 WITH PURGE");
+    String pinnedSql = "SELECT name FROM system.learned_projections WHERE mode = 'pinned'";
+    List<String> pinnedNames = cluster.queryRows(pinnedSql);
+    cluster.waitUntilResult("SELECT bool_and(state = 'complete') FROM system.erasures", "t");
+    assertThat(TraceFinder.findFiles(directory, plantedValue)).isEmpty();
+    assertThat(cluster.queryRows(pinnedSql)).containsExactlyInAnyOrderElementsOf(pinnedNames);
+    for (String template : templates) {
+      assertThat(usesLearnedProjection(template.formatted(0))).as(template).isTrue();
+    }
+    verifyQueries(templates);
+    new StorageFaults(cluster).waitUntilHealed();
+  }
+
+  /**
+   * Deletes rows in one transaction. The leader cannot build on its uncommitted state, so the
+   * learned parts that its queries read are those that the DELETE has corrected.
+   */
+  private void verifyDeletions(List<String> templates, String... conditions) throws Exception {
+    waitUntilLearned(templates);
+    for (String sql :
+        listProjections(
+            "format('ALTER TABLE events ALTER LEARNED %s %s SET PINNED', kind, name)")) {
+      try {
+        cluster.executeSql(sql);
+      } catch (SQLException failure) {
+        assertThat(failure).hasMessageContaining("has no learned");
+      }
+    }
+    waitUntilLearned(templates);
+    executeSql(connection, "BEGIN");
+    for (String condition : conditions) {
+      executeSql(connection, "DELETE FROM events WHERE " + condition);
+      for (String template : templates) {
+        assertThat(usesLearnedProjection(template.formatted(0)))
+            .as("%s after %s", template, condition)
+            .isTrue();
+      }
+      verifyQueries(templates);
+    }
+    executeSql(connection, "COMMIT");
+    verifyQueries(
+        List.of(
+            "SELECT ts, site FROM events WHERE account IN (1000, 1001, 2001, 3002, 4000, 100%d)",
+            "SELECT ts, plan FROM events WHERE session IN ('s1000', 's1001', 's2001', 's300%d')"));
+  }
+
+  /** Deletes the manifest or deletion vector, or else the segments, of a third of the parts. */
+  private void deleteAnyLearnedFiles() throws Exception {
+    deleteFilesOfParts(
+        cluster.queryRows(LEARNED_PARTS).stream().filter(_ -> random.nextInt(3) == 0).toList());
+  }
+
+  private void deleteFilesOfParts(List<String> partIds) throws Exception {
+    StorageFaults faults = new StorageFaults(cluster);
+    for (String partId : partIds) {
+      for (String fileId :
+          random.nextBoolean()
+              ? List.of(partId)
+              : cluster.queryRows(
+                  "SELECT segment_id FROM system.segments WHERE part_id = '" + partId + "'")) {
+        faults.deleteAllCopies(fileId);
+      }
+    }
+  }
+
   /** Takes some rows of a day from its loads, which keep their other rows of that day. */
   private void overwriteRange() throws Exception {
     LocalDate day = firstDay.plusDays(DAY_COUNT - 1);
@@ -325,18 +447,8 @@ class LearningTest {
    * Deletes the segments or the manifest of each learned part, and waits until all are replaced.
    */
   private void deleteLearnedFiles() throws Exception {
-    String partSql = "SELECT part_id FROM system.parts WHERE projection_name IS NOT NULL";
-    List<String> partIds = cluster.queryRows(partSql);
-    StorageFaults faults = new StorageFaults(cluster);
-    for (String partId : partIds) {
-      for (String fileId :
-          random.nextBoolean()
-              ? List.of(partId)
-              : cluster.queryRows(
-                  "SELECT segment_id FROM system.segments WHERE part_id = '" + partId + "'")) {
-        faults.deleteAllCopies(fileId);
-      }
-    }
+    List<String> partIds = cluster.queryRows(LEARNED_PARTS);
+    deleteFilesOfParts(partIds);
     verifyQueries(allTemplates);
     loadRows(2, 1000);
     assertThat(cluster.queryRows("SELECT * FROM system.missing_files")).isEmpty();
@@ -344,9 +456,9 @@ class LearningTest {
         "the lost parts are replaced",
         () -> {
           verifyQueries(List.of(allTemplates.get(random.nextInt(allTemplates.size()))));
-          return Collections.disjoint(cluster.queryRows(partSql), partIds);
+          return Collections.disjoint(cluster.queryRows(LEARNED_PARTS), partIds);
         });
-    faults.waitUntilHealed();
+    new StorageFaults(cluster).waitUntilHealed();
   }
 
   @Test

@@ -18,7 +18,7 @@ import java.util.zip.GZIPInputStream;
 
 /** Searches files for a text value: in their bytes, gzip content and decoded text columns. */
 final class TraceFinder {
-  private static final int MAX_COLUMN_ID = 4;
+  private static final int MAX_COLUMN_ID = 8;
 
   private TraceFinder() {}
 

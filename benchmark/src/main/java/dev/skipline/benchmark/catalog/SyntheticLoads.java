@@ -150,6 +150,7 @@ record SyntheticLoads(int segmentCount, int chunksPerSegment, SimulatedStorage s
     return Commit.of(write.writeId(), write.schema(), parts.streamParts().toList(), added)
         .withRetainedParts(retained)
         .withDeletion(new Commit.Deletion(rowCountsByLoad, true))
+        .omitKeptSegments(state)
         .withRowRevisions(state);
   }
 

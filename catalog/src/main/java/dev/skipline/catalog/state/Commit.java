@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>The commit discards the learned parts of each day whose row revision it increments, so a
- * writer that removes or restores rows ignores them.
+ * writer that removes or restores rows ignores them. Only a {@link Deletion} can replace them.
  *
  * @param load the load whose rows {@code addedParts} introduce, under load number {@code writeId}
  * @param removedLoadIds loads whose rows the commit removes
@@ -83,10 +83,18 @@ public record Commit(
   /**
    * The rows that a DELETE removes. Only its commit may keep files of removed parts in new ones.
    *
+   * <p>From {@link #LEARNED_PARTS_LEVEL}, the commit discards only the learned parts that share a
+   * day and load with a removed base part, without naming them. Its added parts may include their
+   * successors. A successor that conflicts with a concurrent change of the learned projections is
+   * discarded too, and does not fail the commit.
+   *
    * @param rowCountsByLoad by load number
    * @param retainsRows whether they are restorable for the grace period
    */
   public record Deletion(Map<Long, Long> rowCountsByLoad, boolean retainsRows) {
+    /** The feature level of learned successors, and of {@link Commit#omitKeptSegments}. */
+    public static final int LEARNED_PARTS_LEVEL = 6;
+
     public long countRows() {
       return rowCountsByLoad.values().stream().mapToLong(Long::longValue).sum();
     }
@@ -252,6 +260,22 @@ public record Commit(
 
   public Commit withDeletion(Deletion newDeletion) {
     return copyWith(copy -> copy.deletion = newDeletion);
+  }
+
+  /**
+   * Returns this DELETE without the segments of the parts that keep the manifest of a removed part,
+   * from which the catalog takes them. Its size then does not depend on the number of segments.
+   */
+  public Commit omitKeptSegments(CatalogState state) {
+    if (state.featureLevel() < Deletion.LEARNED_PARTS_LEVEL) {
+      return this;
+    }
+    UnaryOperator<Part> omitSegments =
+        part -> part.getWriteId() == writeId ? part : part.withLayout(List.of(), null);
+    return withParts(
+        removedParts,
+        addedParts.stream().map(omitSegments).toList(),
+        retainedParts.stream().map(omitSegments).toList());
   }
 
   public Commit withRetainedParts(List<Part> parts) {

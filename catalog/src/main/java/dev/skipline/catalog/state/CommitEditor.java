@@ -80,13 +80,14 @@ final class CommitEditor {
         "its columns, indexes or materialized views changed during write %d",
         commit.writeId());
 
-    List<Part> removed = resolveRemovedParts();
+    List<Part> namedParts = resolveRemovedParts();
     checkRowRevisions();
     checkAddedFiles();
     Long removalId = commit.restoredRemovalId();
     Restoration restoration = removalId == null ? null : Restoration.of(editor.previous, removalId);
     DeletionEditor deletion =
-        commit.deletion() == null ? null : new DeletionEditor(editor, commit, removed);
+        commit.deletion() == null ? null : new DeletionEditor(editor, commit, namedParts);
+    List<Part> removed = deletion == null ? namedParts : deletion.removedParts;
     List<Part> added =
         new ArrayList<>(deletion == null ? commit.addedParts() : deletion.addedParts);
     Map<Integer, Set<Long>> restoredLoadsByDay = new TreeMap<>();
@@ -138,11 +139,11 @@ final class CommitEditor {
     }
 
     editor.putTable(changed);
-    editor.incrementRowRevisions(commit.tableId(), revisedDays);
     if (deletion != null) {
-      deletion.applyDeletion(changed);
+      deletion.applyDeletion(changed, revisedDays);
       return editor.loadVersion;
     }
+    editor.incrementRowRevisions(commit.tableId(), revisedDays);
     commit.addedParts().forEach(editor::assignPart);
     if (commit.load() != null
         || restoration != null

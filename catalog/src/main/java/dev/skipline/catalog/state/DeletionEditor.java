@@ -2,13 +2,17 @@ package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,28 +23,51 @@ import java.util.Set;
  * ones, so that each file still belongs to exactly one part.
  */
 final class DeletionEditor {
-  /** The commit's added parts, with the current replicas of the files that they take over. */
-  final List<Part> addedParts;
+  /** The commit's accepted parts, with the current replicas of the files that they take over. */
+  final List<Part> addedParts = new ArrayList<>();
+
+  /** The parts that the commit names, and the learned parts that it makes outdated. */
+  final List<Part> removedParts;
 
   private final List<Part> retainedParts;
-  private final List<Part> removedParts;
+  private final List<Part> rejectedParts = new ArrayList<>();
   private final StateEditor editor;
   private final Commit commit;
   private final Commit.Deletion deletion;
+  private final Table table;
+  private final boolean replacesLearnedParts;
 
-  /** The files of {@link #removedParts} that no new part takes over. */
+  /** {@link #removedParts} by the ID of their manifests. */
+  private final Map<FileId, Part> removedPartsByManifest = new HashMap<>();
+
+  /** The manifests and vectors of {@link #removedParts} that no new part takes over. */
   private final Map<FileId, StoredFile> releasedFiles = new HashMap<>();
 
-  DeletionEditor(StateEditor editor, Commit commit, List<Part> removedParts) {
+  DeletionEditor(StateEditor editor, Commit commit, List<Part> namedParts) {
     this.editor = editor;
     this.commit = commit;
-    this.removedParts = removedParts;
     deletion = requireNonNull(commit.deletion());
-    removedParts.forEach(
-        part -> CatalogState.listFiles(part).forEach(file -> releasedFiles.put(file.id(), file)));
-    addedParts = commit.addedParts().stream().map(part -> part.mapFiles(this::takeFile)).toList();
-    retainedParts =
-        commit.retainedParts().stream().map(part -> part.mapFiles(this::takeFile)).toList();
+    table = editor.previous.getTable(commit.tableId());
+    replacesLearnedParts = editor.previous.featureLevel() >= Commit.Deletion.LEARNED_PARTS_LEVEL;
+    removedParts = new ArrayList<>(namedParts);
+    if (replacesLearnedParts) {
+      removedParts.addAll(PartSets.listDependentLearnedParts(table, namedParts));
+    }
+    for (Part part : removedParts) {
+      removedPartsByManifest.put(part.manifest().id(), part);
+      listMetadataFiles(part).forEach(file -> releasedFiles.put(file.id(), file));
+    }
+    Set<Integer> declaredIds = table.schema().collectProjectionIds();
+    for (Part part : commit.addedParts()) {
+      if (!replacesLearnedParts
+          || declaredIds.contains(part.projectionId())
+          || acceptsLearnedPart(part)) {
+        addedParts.add(takeFiles(part));
+      } else {
+        rejectedParts.add(part);
+      }
+    }
+    retainedParts = commit.retainedParts().stream().map(this::takeFiles).toList();
     checkPrecondition(
         PartSets.countBaseRows(removedParts) - PartSets.countBaseRows(addedParts)
                 == deletion.countRows()
@@ -49,21 +76,70 @@ final class DeletionEditor {
         "its parts do not match the number of deleted rows");
   }
 
+  private static List<StoredFile> listMetadataFiles(Part part) {
+    Part.Deletions deletions = part.deletions();
+    return deletions == null ? List.of(part.manifest()) : List.of(part.manifest(), deletions.file());
+  }
+
+  /**
+   * Returns whether {@code part} still fits its projection, which may have been dropped, merged or
+   * rebuilt since the writer read it. The row revision of its day shows that its rows are right.
+   */
+  private boolean acceptsLearnedPart(Part part) {
+    LearnedProjection learned = table.findLearnedProjection(part.projectionId());
+    return learned != null
+        && new LearningEditor(editor).acceptsParts(learned)
+        && listMetadataFiles(part).stream()
+            .allMatch(file -> isNewFile(file) || releasedFiles.containsKey(file.id()))
+        && table.getParts(learned.id()).getDayParts(part.day()).stream()
+            .allMatch(live ->
+                removedPartsByManifest.containsKey(live.manifest().id())
+                    || Collections.disjoint(live.loadNumbers(), part.loadNumbers()));
+  }
+
+  private boolean isNewFile(StoredFile file) {
+    return file.id().writeId() == commit.writeId();
+  }
+
+  /** A part takes over a manifest with all its segments, whose list it shares. */
+  private Part takeFiles(Part part) {
+    Part predecessor = removedPartsByManifest.get(part.manifest().id());
+    if (predecessor == null) {
+      return part.mapFiles(this::takeFile);
+    }
+    checkPrecondition(
+        part.segments().isEmpty()
+            || Lists.transform(part.segments(), StoredFile::id)
+                .equals(Lists.transform(predecessor.segments(), StoredFile::id)),
+        "a part has other segments than the removed part with its manifest");
+    return part.withLayout(List.of(), null)
+        .mapFiles(this::takeFile)
+        .withLayout(predecessor.segments(), predecessor.buckets());
+  }
+
   /** Repair may have moved {@code file} since the writer read its part. */
   private StoredFile takeFile(StoredFile file) {
-    StoredFile current =
-        file.id().writeId() == commit.writeId() ? file : releasedFiles.remove(file.id());
+    StoredFile current = isNewFile(file) ? file : releasedFiles.remove(file.id());
     checkPrecondition(current != null, "a file is repeated or belongs to no removed part");
     return requireNonNull(current);
   }
 
   /** Accounts for the files, and records the removal, once {@code changed} is the stored table. */
-  void applyDeletion(Table changed) {
+  void applyDeletion(Table changed, Set<Integer> revisedDays) {
+    if (replacesLearnedParts) {
+      editor.incrementRevisionCounters(commit.tableId(), revisedDays);
+    } else {
+      editor.incrementRowRevisions(commit.tableId(), revisedDays);
+    }
     editor.loadVersion++;
     commit
         .listNewFiles()
         .forEach(file -> file.replicas().forEach(nodeId -> editor.assignReplica(file, nodeId)));
     removedParts.forEach(this::releaseFiles);
+    rejectedParts.stream()
+        .flatMap(part -> CatalogState.listFiles(part).stream())
+        .filter(this::isNewFile)
+        .forEach(file -> file.replicas().forEach(nodeId -> editor.releaseReplica(file, nodeId)));
     long removalId =
         deletion.retainsRows()
             ? new RemovalEditor(editor)

@@ -15,6 +15,9 @@ final class ErasureEditor {
   /** The number of erasures beyond which the oldest complete one is forgotten. */
   private static final int MAX_ERASURE_COUNT = 1000;
 
+  /** From this level, only the leader drops learned rollups: those with identifying constants. */
+  private static final int LEADER_DROPS_ROLLUPS_LEVEL = 6;
+
   private final StateEditor editor;
 
   ErasureEditor(StateEditor editor) {
@@ -100,7 +103,9 @@ final class ErasureEditor {
         };
     long endWriteId = erasure.endWriteId();
     if (phase != erasure.phase()) {
-      new LearningEditor(editor).dropRollupsWithLiterals();
+      if (state.featureLevel() < LEADER_DROPS_ROLLUPS_LEVEL) {
+        new LearningEditor(editor).dropRollupsWithLiterals();
+      }
       endWriteId = phase == Phase.COMPLETE ? 0 : editor.nextId;
       nodeIds = phase == Phase.COMPLETE ? List.of() : List.copyOf(state.nodes().keySet());
     }

@@ -1,11 +1,17 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -13,7 +19,7 @@ import java.util.stream.Stream;
 public final class PartSets {
   private PartSets() {}
 
-  static Map<Integer, PartSet> replaceParts(
+  public static Map<Integer, PartSet> replaceParts(
       Map<Integer, PartSet> partSets, List<Part> removed, List<Part> added) {
     Map<Integer, PartSet> changed = new HashMap<>(partSets);
     Stream.concat(removed.stream(), added.stream())
@@ -31,6 +37,22 @@ public final class PartSets {
   /** Returns all parts, in the same order on every member. */
   static List<Part> listParts(Map<Integer, PartSet> partSets) {
     return new TreeMap<>(partSets).values().stream().flatMap(PartSet::streamParts).toList();
+  }
+
+  /** Returns the learned parts that share a day and load with a base part among {@code parts}. */
+  public static List<Part> listDependentLearnedParts(Table table, List<Part> parts) {
+    Map<Integer, Set<Long>> loadsByDay = new TreeMap<>();
+    for (Part part : selectParts(parts, Projection.BASE_ID)) {
+      loadsByDay.computeIfAbsent(part.day(), _ -> new HashSet<>()).addAll(part.loadNumbers());
+    }
+    List<Part> dependentParts = new ArrayList<>();
+    for (LearnedProjection learned : table.learnedProjections()) {
+      loadsByDay.forEach((day, loadNumbers) ->
+          table.getParts(learned.id()).getDayParts(day).stream()
+              .filter(part -> !Collections.disjoint(loadNumbers, part.loadNumbers()))
+              .forEach(dependentParts::add));
+    }
+    return dependentParts;
   }
 
   static List<Part> selectParts(List<Part> parts, int projectionId) {

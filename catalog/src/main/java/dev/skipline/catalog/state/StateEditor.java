@@ -316,6 +316,11 @@ final class StateEditor {
   /** Records that rows of {@code days} have left or returned, and discards their learned parts. */
   void incrementRowRevisions(long tableId, Set<Integer> days) {
     new LearningEditor(this).discardDays(tableId, days);
+    incrementRevisionCounters(tableId, days);
+  }
+
+  /** Like {@link #incrementRowRevisions}, after the outdated learned parts have been replaced. */
+  void incrementRevisionCounters(long tableId, Set<Integer> days) {
     if (entry.hasRulesVersion(1) && !days.isEmpty()) {
       PSortedMap<Integer, Long> revisions = rowRevisions.getOrDefault(tableId, TreePMap.empty());
       for (int day : days) {

@@ -15,6 +15,7 @@ import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Column;
 import dev.skipline.ingest.rewrite.RowDeleter;
+import dev.skipline.ingest.worker.NodeSlots;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowDeletion;
@@ -27,14 +28,21 @@ import org.jspecify.annotations.Nullable;
 record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, QueryContext context) {
   private static final int MAX_ATTEMPTS = 10;
 
+  /** Later attempts discard the learned parts, which shortens the time in which they conflict. */
+  private static final int MAX_CORRECTING_ATTEMPTS = 3;
+
   /** Returns the number of deleted rows. */
   long deleteRows() {
+    if (!catalog.getCachedState().getTable(job.getSchema().id()).learnedProjections().isEmpty()) {
+      // Like any build of learned parts, their correction avoids slow nodes.
+      job.shareSlots(new NodeSlots(), 0);
+    }
     for (int attempt = 1; ; attempt++) {
       reserveLoads();
       try (CatalogLease lease = catalog.readState()) {
         CatalogState state = lease.getState();
         Commit commit =
-            new RowDeleter(job, state, context)
+            new RowDeleter(job, state, attempt <= MAX_CORRECTING_ATTEMPTS, context)
                 .prepareCommit(restrictLoads(state), deletion.retainsRows());
         long rowCount = countRows(commit);
         checkRowCount(rowCount, state);

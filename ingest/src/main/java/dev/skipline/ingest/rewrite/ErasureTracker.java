@@ -9,9 +9,14 @@ import dev.skipline.catalog.state.Erasure;
 import dev.skipline.catalog.state.Erasure.Phase;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.schema.IdentifyingConstants;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Table;
 import dev.skipline.worker.read.ErasureService;
 import dev.skipline.worker.read.ErasureService.Inventory;
 import java.time.Duration;
@@ -70,6 +75,9 @@ final class ErasureTracker {
     if (logsReasons || erasures.isEmpty()) {
       logNanos = System.nanoTime();
     }
+    if (!erasures.isEmpty() && dropIdentifyingRollups(state)) {
+      return true;
+    }
     Supplier<Set<FileId>> referencedFiles = Suppliers.memoize(() -> collectReferencedFiles(state));
     boolean hasAdvanced = false;
     for (Erasure erasure : erasures) {
@@ -82,6 +90,29 @@ final class ErasureTracker {
       catalog.readState().close();
     }
     return hasAdvanced;
+  }
+
+  /**
+   * Drops the learned rollups of all tables whose definitions have an identifying constant, in any
+   * mode. Returns whether there was one; the cached state then has the change.
+   */
+  private boolean dropIdentifyingRollups(CatalogState state) {
+    List<SchemaChange> drops = new ArrayList<>();
+    for (Table table : state.tables().values()) {
+      for (LearnedProjection learned : table.learnedProjections()) {
+        if (learned.projection() instanceof Projection.Rollup rollup
+            && IdentifyingConstants.occurIn(rollup.keys(), rollup.aggregates())) {
+          drops.add(
+              new SchemaChange.DropLearnedProjection(
+                  table.schema().id(), learned.id(), learned.mode()));
+        }
+      }
+    }
+    if (!drops.isEmpty()) {
+      catalog.changeSchema(new SchemaChange.ChangeAll(drops));
+      catalog.readState().close();
+    }
+    return !drops.isEmpty();
   }
 
   private boolean advanceErasure(

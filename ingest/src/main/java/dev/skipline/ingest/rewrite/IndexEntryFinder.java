@@ -48,6 +48,7 @@ final class IndexEntryFinder {
   private static final long VALUE_BYTES = 48;
 
   private final List<Part> parts;
+  private final boolean storesAllRows;
 
   /** The stored columns; the first key is the first. */
   private final List<Column> columns;
@@ -62,6 +63,7 @@ final class IndexEntryFinder {
   /** {@code parts} are those of {@code index} that name a load of the deleted rows. */
   IndexEntryFinder(TableSchema schema, Projection.Index index, List<Part> parts) {
     this.parts = parts;
+    storesAllRows = index.storesAllRows();
     columns =
         Stream.concat(
                 Stream.of(index.keyColumnIds().getFirst()),
@@ -142,8 +144,8 @@ final class IndexEntryFinder {
       }
       rowsBySegment.put(segment.getKey(), DeletedRows.ofPositions(chosen.toIntArray()));
     }
-    if (!entries.isEmpty()) {
-      // An index omits nearly all rows whose key is NULL.
+    // An index that omits NULL keys still has a few of those rows, which are hidden like others.
+    if (entries.elementSet().stream().anyMatch(entry -> storesAllRows || entry.getFirst() != null)) {
       LOGGER.debug(
           "Index {} lacks {} entries of day {}, and is built again",
           parts.getFirst().projectionId(),

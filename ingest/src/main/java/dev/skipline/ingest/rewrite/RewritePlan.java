@@ -304,9 +304,14 @@ public final class RewritePlan {
   /** Returns the new parts, and builds only those that {@code built} lacks. */
   public List<Part> buildParts(
       WriteJob job, CatalogState state, BuiltParts built, QueryContext context) {
+    return buildParts(job, state, state.getTable(job.getSchema().id()), built, context);
+  }
+
+  /** Does the same, and computes learned rollups from the finer rollups of {@code table}. */
+  List<Part> buildParts(
+      WriteJob job, CatalogState state, Table table, BuiltParts built, QueryContext context) {
     Set<Integer> projectionIds =
         newParts.keySet().stream().map(Target::projectionId).collect(Collectors.toSet());
-    Table table = state.getTable(job.getSchema().id());
     TableSchema schema = table.createBuildSchema(projectionIds::contains);
     RollupSources rollupSources = new RollupSources(state, table);
     List<Part> parts = new ArrayList<>();

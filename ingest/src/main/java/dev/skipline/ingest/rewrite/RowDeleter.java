@@ -9,6 +9,7 @@ import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.ingest.worker.PartFiles;
 import dev.skipline.ingest.worker.RowMatcher;
@@ -46,7 +47,8 @@ import org.slf4j.LoggerFactory;
  * Prepares the commit of one DELETE. It gives each base or index part with selected rows a new
  * deletion vector, and writes none of their segments. A rollup cannot subtract, so its parts of the
  * days and loads that lose rows are computed again. No predicate is stored. Restorable rows are
- * copied into parts of their own, so a restore does not depend on later compactions.
+ * copied into parts of their own, so a restore does not depend on later compactions. Learned parts
+ * are treated like declared ones, within the limits of a {@link LearnedCorrection}.
  */
 public final class RowDeleter {
   private static final Logger LOGGER = LoggerFactory.getLogger(RowDeleter.class);
@@ -64,20 +66,35 @@ public final class RowDeleter {
   /** Holds the bitmaps of the deleted rows until the commit is prepared. */
   private final MemoryBudget memory;
 
-  /** The columns that the declared indexes store. */
+  private final LearnedCorrection correction;
+  private final RowMatcher learnedMatcher;
+
+  /** The columns that the indexes store. */
   private final List<Column> indexedColumns;
 
-  /** The caller must hold a lease on {@code state}. */
-  public RowDeleter(WriteJob job, CatalogState state, QueryContext context) {
+  /**
+   * The caller must hold a lease on {@code state}.
+   *
+   * @param correctsLearnedParts if false, the commit discards the learned parts that lose rows
+   */
+  public RowDeleter(
+      WriteJob job, CatalogState state, boolean correctsLearnedParts, QueryContext context) {
     this.job = job;
     client = job.getClient();
     this.state = state;
     this.context = context;
     memory = new MemoryBudget("deletion", Long.MAX_VALUE, context.getMemory());
-    table = state.getTable(job.getSchema().id());
+    Table stored = state.getTable(job.getSchema().id());
+    table =
+        correctsLearnedParts && state.featureLevel() >= Commit.Deletion.LEARNED_PARTS_LEVEL
+            ? stored
+            : stored.withLearnedProjections(List.of());
     matcher = new RowMatcher(client, state, context);
+    correction = new LearnedCorrection(job, state, table, context);
+    learnedMatcher = new RowMatcher(client, state, correction.getContext());
     indexedColumns =
-        table.schema().projections().stream()
+        table
+            .streamProjections()
             .flatMap(projection ->
                 projection instanceof Projection.Index index
                     ? table.schema().collectStoredColumnIds(index).stream()
@@ -106,7 +123,8 @@ public final class RowDeleter {
 
   /** Builds the new files, and returns their commit; null if no row is selected. Call it once. */
   public @Nullable Commit prepareCommit(RowSelector selector, boolean isRestorable) {
-    try (memory) {
+    try (memory;
+        correction) {
       return buildCommit(selector, isRestorable);
     }
   }
@@ -149,10 +167,13 @@ public final class RowDeleter {
       }
     }
     Commit.Deletion deletion = new Commit.Deletion(rowCountsByLoad, retainsRows);
+    List<Part> retainedParts = retainsRows ? retainRows(days) : List.of();
+    addedParts.addAll(correction.deriveParts(removedParts, addedParts));
     Commit commit =
         Commit.of(job.getWriteId(), table.schema(), removedParts, addedParts)
-            .withRetainedParts(retainsRows ? retainRows(days) : List.of())
+            .withRetainedParts(retainedParts)
             .withDeletion(deletion)
+            .omitKeptSegments(state)
             .withRowRevisions(state);
     LOGGER.info(
         "Write {} deletes {} rows from {} days of table {}, and has written {} bytes per replica",
@@ -284,7 +305,13 @@ public final class RowDeleter {
       if (!indexedColumns.isEmpty() && tryReserveEntries(matches.values())) {
         for (Projection projection : table.schema().projections()) {
           if (projection instanceof Projection.Index index) {
-            maskIndex(index, matches.values(), emptyLoads);
+            maskIndex(index, matcher, matches.values(), emptyLoads);
+          }
+        }
+        for (LearnedProjection learned : table.learnedProjections()) {
+          if (learned.projection() instanceof Projection.Index index) {
+            correction.runStep(
+                () -> maskIndex(index, learnedMatcher, matches.values(), emptyLoads));
           }
         }
       }
@@ -330,7 +357,10 @@ public final class RowDeleter {
     }
 
     private void maskIndex(
-        Projection.Index index, Collection<RowMatcher.Matches> matches, Set<Long> emptyLoads) {
+        Projection.Index index,
+        RowMatcher entryMatcher,
+        Collection<RowMatcher.Matches> matches,
+        Set<Long> emptyLoads) {
       List<Part> parts =
           table.getParts(index.id()).getDayParts(day).stream().filter(this::isAffected).toList();
       if (parts.isEmpty()) {
@@ -340,7 +370,7 @@ public final class RowDeleter {
       matches.forEach(found ->
           requireNonNull(found.values()).forEach(rows -> finder.addRows(rows, indexedColumns)));
       Map<FileId, DeletedRows> rowsBySegment =
-          finder.findEntries(matcher, this::getVector, taskMemory);
+          finder.findEntries(entryMatcher, this::getVector, taskMemory);
       if (rowsBySegment == null) {
         return;
       }
@@ -353,7 +383,8 @@ public final class RowDeleter {
               .equals(Sets.difference(Part.collectLoadNumbers(parts), emptyLoads))
           && masked.stream().noneMatch(part -> part.loadNumbers().isEmpty())) {
         maskedIndexIds.add(index.id());
-        removedParts.addAll(parts);
+        // A commit that named a learned part would fail once that part is merged or dropped.
+        removedParts.addAll(table.isLearned(index.id()) ? List.of() : parts);
         addedParts.addAll(masked);
       }
     }

@@ -251,6 +251,22 @@ public record Part(
                 deletions.segmentIndexes));
   }
 
+  /** Returns this part with only its segment list and bucket layout replaced. */
+  public Part withLayout(List<StoredFile> newSegments, @Nullable BucketLayout newBuckets) {
+    return new Part(
+        projectionId,
+        day,
+        minTime,
+        maxTime,
+        rowCount,
+        chunkCount,
+        loadNumbers,
+        manifest,
+        newSegments,
+        newBuckets,
+        deletions);
+  }
+
   /**
    * Returns the source of a rewrite that reads only {@code subset} of the segments, which holds
    * rows of {@code subsetLoadNumbers}. Its row count is an estimate, and its manifest does not
