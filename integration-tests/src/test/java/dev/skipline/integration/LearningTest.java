@@ -382,7 +382,7 @@ class LearningTest {
       try {
         cluster.executeSql(sql);
       } catch (SQLException failure) {
-        assertThat(failure).hasMessageContaining("has no learned");
+        assertThat(failure.getMessage()).contains("has no learned");
       }
     }
     waitUntilLearned(templates);
