@@ -72,6 +72,10 @@ class LearningTest {
   private static TestCluster cluster;
 
   private final Random random = new Random(SEED);
+
+  /** The segments of the parts that have lost a file. A DELETE changes the ID of such a part. */
+  private final List<String> damagedPartSegmentIds = new ArrayList<>();
+
   private Connection connection;
   private int loadCount;
 
@@ -317,7 +321,7 @@ class LearningTest {
           account, amount, device, CASE WHEN amount %% 2 = 0 THEN
             CASE WHEN account = 4000 THEN '%1$s' ELSE 's' || account END END
         FROM (SELECT ts, site, kind, plan, CASE WHEN account < 50 THEN 4000 ELSE account END AS account,
-          amount, device FROM events WHERE account < 15000) AS copied
+          amount, device FROM events WHERE account < 3500) AS copied
         """
             .formatted(plantedValue));
     List<String> templates = new ArrayList<>(allTemplates);
@@ -375,6 +379,11 @@ class LearningTest {
    * learned parts that its queries read are those that the DELETE has corrected.
    */
   private void verifyDeletions(List<String> templates, String... conditions) throws Exception {
+    waitUntil(
+        "the damaged parts are replaced",
+        () ->
+            Collections.disjoint(
+                cluster.queryRows("SELECT segment_id FROM system.segments"), damagedPartSegmentIds));
     waitUntilLearned(templates);
     for (String sql :
         listProjections(
@@ -412,11 +421,11 @@ class LearningTest {
   private void deleteFilesOfParts(List<String> partIds) throws Exception {
     StorageFaults faults = new StorageFaults(cluster);
     for (String partId : partIds) {
-      for (String fileId :
-          random.nextBoolean()
-              ? List.of(partId)
-              : cluster.queryRows(
-                  "SELECT segment_id FROM system.segments WHERE part_id = '" + partId + "'")) {
+      List<String> segmentIds =
+          cluster.queryRows(
+              "SELECT segment_id FROM system.segments WHERE part_id = '" + partId + "'");
+      damagedPartSegmentIds.addAll(segmentIds);
+      for (String fileId : random.nextBoolean() ? List.of(partId) : segmentIds) {
         faults.deleteAllCopies(fileId);
       }
     }
