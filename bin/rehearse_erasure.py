@@ -79,6 +79,7 @@ class Rehearsal:
         return list(csv.reader(io.StringIO(output)))
 
     def start_traffic(self, warmup_seconds: int) -> subprocess.Popen[bytes]:
+        self.timeline_file.unlink(missing_ok=True)
         command = [self.options.client_launcher, "bench", *self.dataset, "--mix=blend"]
         command += [f"--rate={self.options.rate}", f"--duration={self.options.duration}"]
         command += [f"--warmup={warmup_seconds}", "--timeout=15", "--verify=0"]
@@ -112,7 +113,7 @@ class Rehearsal:
 
     def format_state(self) -> str:
         row = self.query_rows(
-            "SELECT count(*), sum(day_count), sum(byte_count) / 1000000,"
+            "SELECT count(*), sum(day_count), round(sum(byte_count) / 1e6),"
             " (SELECT max(state) FROM system.erasures) FROM system.learned_projections"
         )[1]
         return "{} learned projections with {} days and {} MB; erasure: {}".format(*row)

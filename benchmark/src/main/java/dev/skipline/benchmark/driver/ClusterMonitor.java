@@ -23,6 +23,7 @@ final class ClusterMonitor {
   private final Dataset dataset;
   private final String table;
   private final AtomicInteger knownLoadCount = new AtomicInteger();
+  private volatile boolean allowsDeletedRows;
 
   /** The cluster's state at some instant after {@code startNanos} and {@code serverTime}. */
   record Observation(
@@ -51,6 +52,11 @@ final class ClusterMonitor {
     this.connections = connections;
     this.dataset = dataset;
     this.table = table;
+  }
+
+  /** Accepts any row count from now on. Later observations can then have too few loads. */
+  void allowDeletedRows() {
+    allowsDeletedRows = true;
   }
 
   /** Every statement sent from now on must see at least this many loads. */
@@ -98,7 +104,7 @@ final class ClusterMonitor {
       remainingRows -= dataset.getRowCount(loadCount++);
     }
     checkArgument(
-        remainingRows == 0 && loadCount > 0,
+        (remainingRows == 0 || allowsDeletedRows) && loadCount > 0,
         "table %s has %s rows, which is not the size of loads 0 to N of %s; pass the options that generated it",
         table,
         rowCount,

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * Runs the {@link Advisor} and the {@link LearnedBuilder} on the catalog leader. The projections
@@ -38,18 +37,18 @@ public final class Learner implements AutoCloseable {
   private final QueryContext context =
       new QueryContext(false, false, new MemoryBudget("learning", 0, null));
   private final List<Thread> threads;
-  private final Supplier<Advisor> createAdvisor;
   private volatile boolean isClosed;
 
   // Guarded by this.
-  private Advisor advisor;
+  private final TableSampler sampler;
+  private final Advisor advisor;
 
   /** Starts the learner of one leadership term. */
   public Learner(RpcClient client, CatalogClient catalog) {
     this.catalog = catalog;
     Benefits benefits = new Benefits(log);
-    createAdvisor = () -> new Advisor(catalog, new TableSampler(client), log, benefits);
-    advisor = createAdvisor.get();
+    sampler = new TableSampler(client);
+    advisor = new Advisor(catalog, sampler, log, benefits);
     LearnedBuilder builder = new LearnedBuilder(catalog, client, context, benefits, log);
     threads =
         List.of(
@@ -64,7 +63,7 @@ public final class Learner implements AutoCloseable {
   /** Discards the sampled rows and the templates with literals, once no search uses them. */
   public synchronized void clearValues() {
     log.removeLiterals();
-    advisor = createAdvisor.get();
+    sampler.discardSamples();
   }
 
   public Empty addReport(WorkloadLog.Report report) {

@@ -48,6 +48,10 @@ final class TableSampler {
     this.client = client;
   }
 
+  void discardSamples() {
+    entries.invalidateAll();
+  }
+
   /**
    * Returns a sample with {@code expressions}, of the largest recent day of a table that has rows.
    * The caller must hold a lease on {@code state}.

@@ -1,6 +1,6 @@
 package dev.skipline.planner.access.workload;
 
-import dev.skipline.core.schema.Literals;
+import dev.skipline.core.schema.IdentifyingConstants;
 import dev.skipline.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -163,12 +163,12 @@ public final class WorkloadLog {
     totalWeight -= weighTemplate(template);
   }
 
-  /** Removes the templates that have a constant of a query. */
+  /** Removes the templates that have an {@linkplain IdentifyingConstants identifying constant}. */
   public synchronized void removeLiterals() {
     templates.keySet().stream()
         .filter(template ->
             template instanceof GroupTemplate group
-                && Literals.hasLiteral(group.keys(), group.aggregates()))
+                && IdentifyingConstants.occurIn(group.keys(), group.aggregates()))
         .toList()
         .forEach(this::removeTemplate);
   }
