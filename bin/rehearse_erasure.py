@@ -52,7 +52,10 @@ class Rehearsal:
         self.live_directory = options.directory / "live"
         self.learned_directory = options.directory / "learned"
         self.timeline_file = options.directory / "timeline.csv"
-        self.dataset = [f"--seed={options.seed}", f"--rows-per-load={66750 * options.storage_nodes}"]
+        self.dataset = [
+            f"--seed={options.seed}",
+            f"--rows-per-load={66750 * options.storage_nodes}",
+        ]
 
     def run_on_cluster(self, *arguments: object) -> str:
         return run_command(

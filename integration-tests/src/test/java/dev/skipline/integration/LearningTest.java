@@ -383,7 +383,8 @@ class LearningTest {
         "the damaged parts are replaced",
         () ->
             Collections.disjoint(
-                cluster.queryRows("SELECT segment_id FROM system.segments"), damagedPartSegmentIds));
+                cluster.queryRows("SELECT segment_id FROM system.segments"),
+                damagedPartSegmentIds));
     waitUntilLearned(templates);
     for (String sql :
         listProjections(

@@ -78,7 +78,9 @@ final class DeletionEditor {
 
   private static List<StoredFile> listMetadataFiles(Part part) {
     Part.Deletions deletions = part.deletions();
-    return deletions == null ? List.of(part.manifest()) : List.of(part.manifest(), deletions.file());
+    return deletions == null
+        ? List.of(part.manifest())
+        : List.of(part.manifest(), deletions.file());
   }
 
   /**

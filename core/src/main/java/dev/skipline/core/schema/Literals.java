@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Finds constants that may be values of rows, for the erasures below feature level 6.
- * Catalog entries depend on the result, so it must not change between releases, and must compile no
+ * Finds constants that may be values of rows, for the erasures below feature level 6. Catalog
+ * entries depend on the result, so it must not change between releases, and must compile no
  * expression: commands replay entries in a JVM without the vector module.
  */
 public final class Literals {

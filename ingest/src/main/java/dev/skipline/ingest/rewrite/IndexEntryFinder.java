@@ -145,7 +145,8 @@ final class IndexEntryFinder {
       rowsBySegment.put(segment.getKey(), DeletedRows.ofPositions(chosen.toIntArray()));
     }
     // An index that omits NULL keys still has a few of those rows, which are hidden like others.
-    if (entries.elementSet().stream().anyMatch(entry -> storesAllRows || entry.getFirst() != null)) {
+    if (entries.elementSet().stream()
+        .anyMatch(entry -> storesAllRows || entry.getFirst() != null)) {
       LOGGER.debug(
           "Index {} lacks {} entries of day {}, and is built again",
           parts.getFirst().projectionId(),

@@ -57,7 +57,11 @@ final class LearnedCorrection implements AutoCloseable {
     this.statementContext = statementContext;
     context =
         new QueryContext(
-            false, false, statementContext.getMemory(), 0, statementContext.getAccount().getGroup());
+            false,
+            false,
+            statementContext.getMemory(),
+            0,
+            statementContext.getAccount().getGroup());
     var _ = stopReason.thenAccept(context::cancel);
     statementContext.getCancellation().addListener(stopReason::complete);
     long remainingMillis = statementContext.getRemainingMillis();
