@@ -1,0 +1,36 @@
+# Where the time goes during an erasure
+
+## One machine, before the changes
+
+The rehearsal's layout with 12 days: 32 cores, four storage nodes of 4 cores and a broker of 8, 77M rows × 40 columns on three replicas in the page cache, 2.1M subscribers,
+2,200 connections, the tuning templates and a 15 s client timeout. Each build learned once, for 130 s at 300 queries/s. Each run began from a copy of that state, sent 600 queries/s
+for 120 s with a load a minute, and erased 1,000 subscribers (35,320 rows) at 30 s. The builds alternated. After each run, 20 fresh queries equalled `skipline.pruning = off`.
+
+| | 906d618a | 46f3c488 |
+|---|---|---|
+| **Result:** short p99 before the erasure, ms | 209, 97, 91 | 180, 78, 77 |
+| Short queries failed, of 51,400 | 7,329, 3,728, 2,099 | 132, 199, 146 |
+| Long queries failed, of 20,800 | 5,129, 4,234, 3,706 | 2,608, 4,511, 3,892 |
+| Learned index days; rollup days: before | 50; 306 to 326 | 36; 280 to 298 |
+| 20 s after the commit | 3; 19 | 2; 18 to 19 |
+| 90 s after it, with 9 or 10 of 13 days unpurged | 10 to 17; 63 to 86 | 9 to 21; 79 to 97 |
+| **Limit:** the mean query's bytes at an assumed 5 GB/s a core, CPU ms | 1.2 to 1.4 | 1.3 to 1.4 |
+| Its own storage CPU ms | 22, 17, 16 | 20, 17, 19 |
+| Storage cores busy, of 4 | 3.5 to 3.7 | 3.5 to 3.6 |
+| **The fastest 90%,** third run: mean ms | 37: node run 9, network 7, broker 7, node queue 6, catalog 5 | 80: node queue 28, node run 15, network 11, broker 10, an identical statement 8, catalog 7 |
+| **The slowest 1%,** third run | 15.2 s, all failed: node queues 9.8, an identical statement 5.2 | 15.2 s, all failed: node queues 7.3, an identical statement 7.7 |
+| **Why the last were last** | Waiting for others: they had used 97 CPU ms | The same: 81 ms |
+
+The statement figures cover the last 10,000 statements of a run. The host took much more CPU in the first pair of runs, in which the broker fell seconds behind.
+Why 46f3c488, which has only bug fixes, refused fewer short queries was not found. It had learned less, in its one period of learning.
+
+A profile of one storage node, from 15 to 55 s after the erasure was sent, in all six runs:
+
+| Threads | Share of the samples | Hottest methods, as shares of all samples |
+|---|---|---|
+| Scans | 55 to 63% | `ChecksummedFile.copyBlocks` 9 to 11%, `UnpackKernels.selectInts` 5 to 7%, and no other above 2.1% |
+| Rewrites: the purge, builds and loads | 28 to 31% | |
+| RPC | 7 to 10% | |
+
+The nodes were busy, and the profile is flat. They scanned the base layout for what they had learned a minute before, and spent nearly a third of their time building it again
+for days that the purge then rewrote. So the work is to give them less to do, not a faster kernel.
