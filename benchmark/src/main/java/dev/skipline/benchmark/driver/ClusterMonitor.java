@@ -89,14 +89,9 @@ final class ClusterMonitor {
           .computeIfAbsent(node.get(0), _ -> new HashMap<>())
           .put(node.get(1), Double.valueOf(node.get(2)));
     }
-    // Deleted rows count, so that a run can go on through a DELETE or an erasure.
-    String rowCountQuery =
-        """
-        SELECT count(*) + (
-          SELECT coalesce(sum(deleted_row_count), 0) FROM system.loads WHERE table_name = '%1$s')
-        FROM %1$s"""
-            .formatted(table);
-    long rowCount = Long.parseLong(connections.executeSql(rowCountQuery).getFirst().getFirst());
+    long rowCount =
+        Long.parseLong(
+            connections.executeSql("SELECT count(*) FROM " + table).getFirst().getFirst());
     int loadCount = 0;
     long remainingRows = rowCount;
     while (remainingRows > 0) {
