@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.planner.access.AccessPlan;
-import dev.skipline.planner.access.IndexPlan;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.ReadObserver;
 import dev.skipline.planner.access.ScanTask;
@@ -69,9 +68,8 @@ public final class ReadRecorder implements ReadObserver {
   public boolean isCoveredByLearnedIndex() {
     return firstPlan != null
         && firstPlan.listIndexPlans().stream()
-            .filter(IndexPlan::isCovering)
             .flatMap(plan -> plan.probes().stream())
-            .anyMatch(probe -> query.table().isLearned(probe.index().id()));
+            .anyMatch(probe -> probe.isCovering() && query.table().isLearned(probe.index().id()));
   }
 
   /**
