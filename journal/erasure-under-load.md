@@ -34,3 +34,8 @@ A profile of one storage node, from 15 to 55 s after the erasure was sent, in al
 
 The nodes were busy, and the profile is flat. They scanned the base layout for what they had learned a minute before, and spent nearly a third of their time building it again
 for days that the purge then rewrote. So the work is to give them less to do, not a faster kernel.
+
+## The half slice
+
+The questions, which one machine cannot answer because it has an eighth of the rows and subscribers and no network: at 600 queries/s on 30 nodes, do short queries now pass
+a cold start and an erasure, does the erasure complete and leave no trace, and what rate holds?

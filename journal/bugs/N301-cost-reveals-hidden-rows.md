@@ -14,5 +14,8 @@ Found by a model, as a tester.
 | Cancel only after a further second | A slow second subquery makes the channel exact again. |
 
 - **Wrong guess:** the first fix lifted the limit for the whole statement. A model, as a tester, then scanned any table by joining it to an empty view. A second tester put the large table into such a view, so only tables that the reader cannot select are now exempt. Groupings by the key of an index are still not counted in such a statement.
+- **That reopened the leak,** as a third tester, also a model, showed: the keys of a hidden row decided whether a readable table in the view was scanned. A user with a grant on each column also escaped the limit through a view of her own.
+  Now every other table of such a statement counts with all its rows, whatever is read (`HiddenRowAccounting`), and a view with only the session's rights exempts nothing. Exempting the readable table instead would let any user escape the limit.
+  A selective join of such a view to a table above the limit is thus refused. `rowLimitOfAReadableTableDoesNotDependOnHiddenRowsOrOnTheReadersOwnView` failed at its first assertion without this.
 - **Tests:** `AccessControlTest.rowLimitDoesNotDistinguishAHiddenValueFromAnAbsentOne`, which was an expected failure, and `diskUseNeedsTheReadPrivilege`, which was not run without the fix.
 - **Cost:** for such statements only `max_statement_timeout` bounds the work. Their duration still depends on hidden rows, as in PostgreSQL.

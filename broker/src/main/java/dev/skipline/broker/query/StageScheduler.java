@@ -26,7 +26,6 @@ import dev.skipline.planner.fragment.FragmentedPlan;
 import dev.skipline.planner.fragment.Fragmenter;
 import dev.skipline.planner.optimizer.OptimizerPolicy;
 import dev.skipline.planner.optimizer.RowEstimates;
-import dev.skipline.planner.optimizer.SecurityBarriers;
 import dev.skipline.planner.optimizer.StagedPlan;
 import dev.skipline.planner.plan.PlanContext;
 import java.util.ArrayList;
@@ -134,10 +133,7 @@ final class StageScheduler {
    */
   ExecutablePlan runStages(Plan bound, PlanContext context, MemoryBudget memory) {
     if (context.hasSecurityBarrier()) {
-      SecurityBarriers.streamTestedScans(bound)
-          .map(scan -> context.getTable(scan.table()).schema().id())
-          .filter(context::isHiddenTable)
-          .forEach(query.getRowReadLimit()::exemptTable);
+      HiddenRowAccounting.prepareLimit(bound, context, query.getRowReadLimit());
     }
     StagedPlan plan = new StagedPlan(bound, context);
     Map<Integer, MemoryBudget> budgetsByStage = new HashMap<>();

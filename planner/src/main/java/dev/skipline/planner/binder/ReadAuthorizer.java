@@ -28,11 +28,7 @@ record ReadAuthorizer(BindContext context, Rights reader) {
     }
     if (exposesHiddenData(relation, object)) {
       context.markHiddenRead();
-      if (relation instanceof NamedRelation.Stored stored) {
-        context.plans.markHiddenTable(stored.table().schema().id());
-      } else if (relation instanceof NamedRelation.MaterializedView view) {
-        context.plans.markHiddenTable(view.table().schema().id());
-      }
+      markHiddenTable(relation);
     }
     Relation bound = RelationBinder.bindRelation(relation, reader, context);
     if (reader.hasPrivilege(object, ObjectPrivilege.SELECT)) {
@@ -53,6 +49,22 @@ record ReadAuthorizer(BindContext context, Rights reader) {
     return new Relation(bound.plan(), columns);
   }
 
+  /** A view that has only the session's own rights can hide no stored row from it. */
+  private void markHiddenTable(NamedRelation relation) {
+    if (relation instanceof NamedRelation.MaterializedView view) {
+      context.plans.markHiddenTable(view.table().schema().id());
+    } else if (relation instanceof NamedRelation.Stored stored && exceedsSessionRights()) {
+      context.plans.markHiddenTable(stored.table().schema().id());
+    }
+  }
+
+  private boolean exceedsSessionRights() {
+    Rights session = context.environment.getRights();
+    return reader.isAdministrator()
+        ? !session.isAdministrator()
+        : !session.inheritsRole(reader.getUser().name());
+  }
+
   private static @Nullable Securable findObject(NamedRelation relation) {
     return switch (relation) {
       case NamedRelation.Computed _ -> null;
@@ -66,12 +78,7 @@ record ReadAuthorizer(BindContext context, Rights reader) {
 
   /** Whether a computed table may have rows for the owner of a view, but not for the session. */
   private boolean hasHiddenRows(NamedRelation computed) {
-    Rights session = context.environment.getRights();
-    return "system".equals(computed.name().schema())
-        && context.view != null
-        && (reader.isAdministrator()
-            ? !session.isAdministrator()
-            : !session.inheritsRole(reader.getUser().name()));
+    return "system".equals(computed.name().schema()) && context.view != null && exceedsSessionRights();
   }
 
   /** Whether the plan or its figures could show more than the session's role may select. */

@@ -34,6 +34,13 @@ public final class RowReadLimit {
     exemptTableIds.add(tableId);
   }
 
+  /** Counts all {@code rowCount} rows of a table once, instead of those that its scans read. */
+  public void chargeTable(long tableId, long rowCount) {
+    if (exemptTableIds.add(tableId)) {
+      addAcceptedRows(rowCount);
+    }
+  }
+
   /** Like {@link #addAcceptedRows}, for a scan. A null {@code tableId} may be any table. */
   public void addScannedRows(@Nullable Long tableId, long rowCount) {
     if (tableId == null ? exemptTableIds.isEmpty() : !exemptTableIds.contains(tableId)) {
