@@ -335,15 +335,18 @@ class AccessControlTest {
         CREATE WORKLOAD GROUP capped WITH (max_rows_read = 1000);
         CREATE USER whole PASSWORD 'secret' WORKLOAD GROUP capped;
         CREATE USER by_column PASSWORD 'secret' WORKLOAD GROUP capped;
-        CREATE SCHEMA own_views AUTHORIZATION by_column""");
-    cluster.executeSql("CREATE TABLE sales AS SELECT g AS a, g % 7 AS b FROM generate_series(1, 100000) g");
+        CREATE SCHEMA own_views AUTHORIZATION by_column\
+        """);
+    cluster.executeSql(
+        "CREATE TABLE sales AS SELECT g AS a, g % 7 AS b FROM generate_series(1, 100000) g");
     cluster.executeSql(
         "CREATE TABLE buyers AS SELECT * FROM (VALUES ('shown', 7), ('hidden', 8)) AS v (name, a)");
     cluster.executeSql(
         """
         CREATE VIEW buyer_names AS SELECT name FROM buyers JOIN sales USING (a) WHERE b = 0;
         GRANT SELECT ON buyer_names, sales TO whole;
-        GRANT SELECT (a, b) ON sales TO by_column""");
+        GRANT SELECT (a, b) ON sales TO by_column\
+        """);
     try (Connection whole = connectAs("whole");
         Connection byColumn = connectAs("by_column")) {
       String query = "SELECT name FROM buyer_names WHERE name = ";

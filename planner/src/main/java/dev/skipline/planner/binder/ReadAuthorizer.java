@@ -78,7 +78,9 @@ record ReadAuthorizer(BindContext context, Rights reader) {
 
   /** Whether a computed table may have rows for the owner of a view, but not for the session. */
   private boolean hasHiddenRows(NamedRelation computed) {
-    return "system".equals(computed.name().schema()) && context.view != null && exceedsSessionRights();
+    return "system".equals(computed.name().schema())
+        && context.view != null
+        && exceedsSessionRights();
   }
 
   /** Whether the plan or its figures could show more than the session's role may select. */
