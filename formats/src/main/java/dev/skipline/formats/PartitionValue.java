@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import com.google.common.base.Strings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -93,6 +94,13 @@ public record PartitionValue(Column column, String text) {
     ByteArrayList output = new ByteArrayList();
     TextFormat.UTC.formatRow(column.type(), value, 0, output);
     return new PartitionValue(column, new String(output.toByteArray(), UTF_8));
+  }
+
+  /** Returns the value with leading zeros up to {@code digitCount}, if it is a whole number. */
+  public PartitionValue padNumber(int digitCount) {
+    return column.type().kind() != TypeKind.TEXT && text.matches("\\d+")
+        ? new PartitionValue(column, Strings.padStart(text, digitCount, '0'))
+        : this;
   }
 
   /** Returns a vector of one row. */

@@ -1,5 +1,7 @@
 package dev.skipline.integration;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -422,19 +424,154 @@ class RevivalTest {
     assertThat(sendLoad(table, new Request(Route.COPY, OTHER, "b", null, true))).isEqualTo(SUCCESS);
   }
 
+  /** How a table is replaced by a copy of its rows. */
+  private enum Swap {
+    KEEPING_SOURCE,
+    PURGING_SOURCE,
+    /** The source has more files than the copy lists. */
+    KEEPING_LARGE_SOURCE,
+    PURGING_LARGE_SOURCE,
+    THROUGH_TEMPORARY_TABLE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noRetryOrReplacementRevivesRowsAfterSwap(Swap swap) throws Exception {
+    String table = createTable();
+    boolean isLarge = swap == Swap.KEEPING_LARGE_SOURCE || swap == Swap.PURGING_LARGE_SOURCE;
+    List<Input> inputs = new ArrayList<>(ORIGINAL);
+    for (int index = 0; isLarge && index < 20; index++) {
+      inputs.add(new Input(1000 + 10 * index, OLD_DAY, "filler"));
+    }
+    assertThat(sendLoad(table, Request.of(Route.COPY, inputs, "a"))).isEqualTo(SUCCESS);
+    assertThat(sendLoad(table, Request.of(Route.INSERT, OTHER, "i"))).isEqualTo(SUCCESS);
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    swapTable(table, swap);
+
+    Scenario scenario = new Scenario(table, Route.COPY, List.of(), swap.name());
+    SoftAssertions softly = new SoftAssertions();
+    List<String> rows = new ArrayList<>(listRows(table));
+    for (Route route : List.of(Route.COMMAND, Route.COPY)) {
+      for (Request request :
+          List.of(
+              Request.of(route, ORIGINAL, "a"),
+              new Request(route, ORIGINAL, "a", "a", false),
+              new Request(route, List.of(FIRST), "b", "b", false),
+              new Request(route, List.of(FIRST), "b", "copy", false),
+              new Request(route, ORIGINAL, "b", null, true),
+              new Request(route, ORIGINAL, null, null, true))) {
+        checkLoad(scenario, request, rows, softly, "55000");
+      }
+      checkLoad(scenario, new Request(route, List.of(CORRECTED), "i", "i", false), rows, softly, "23505", "55000");
+    }
+    checkLoad(scenario, Request.of(Route.INSERT, OTHER, "i"), rows, softly, "23505");
+    checkLoad(scenario, new Request(Route.INSERT, OTHER, "i", "i", false), rows, softly, "23505");
+
+    // The job continues with late rows of the copy's days, and a new ID stays deliberate.
+    for (Route route : List.of(Route.COMMAND, Route.COPY, Route.INSERT)) {
+      Input next = new Input(2000 + 100 * route.ordinal(), TODAY.plusDays(1), "next");
+      String loadId = route.name();
+      softly.assertThat(sendLoad(table, new Request(route, List.of(next), loadId, loadId, false))).isEqualTo(SUCCESS);
+      Input late = new Input(next.firstId + 10, OLD_DAY, "late");
+      softly.assertThat(sendLoad(table, Request.of(route, List.of(late), loadId + " late"))).isEqualTo(SUCCESS);
+    }
+    Request correction = new Request(Route.COPY, List.of(CORRECTED), "c", null, true);
+    softly
+        .assertThat(sendLoad(table, correction))
+        .isEqualTo(swap == Swap.PURGING_LARGE_SOURCE ? "55000" : SUCCESS);
+    softly.assertAll();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PURGING_SOURCE", "PURGING_LARGE_SOURCE"})
+  void copyWithoutDeletedRowsAcceptsOverwritesButNoRerunOfOne(Swap swap) throws Exception {
+    String table = createTable();
+    Request overwrite = new Request(Route.COMMAND, ORIGINAL, null, null, true);
+    assertThat(sendLoad(table, overwrite)).isEqualTo(SUCCESS);
+    List<Input> later =
+        IntStream.range(0, 20).mapToObj(index -> new Input(100 + 10 * index, TODAY, "later")).toList();
+    assertThat(sendLoad(table, Request.of(Route.COPY, later, "later"))).isEqualTo(SUCCESS);
+    swapTable(table, swap);
+    assertThat(sendLoad(table, overwrite)).isEqualTo("23505");
+    assertThat(listRows(table)).hasSize(220);
+    assertThat(sendLoad(table, new Request(Route.COMMAND, ORIGINAL, "again", null, true)))
+        .isEqualTo(SUCCESS);
+    assertThat(listRows(table)).isEqualTo(overwrite.listRows());
+  }
+
   @Test
-  @ExpectedFailure("V17")
-  void overwriteOfACopyRevivesNoRowAfterItsSourceIsPurged() throws Exception {
+  void partialCopyAcceptsTheOtherLoadsUnderTheirIds() throws Exception {
     String source = createTable();
-    String copy = source + "_copy";
-    checkState(sendLoad(source, Request.of(Route.COPY, ORIGINAL, "a")).equals(SUCCESS));
-    cluster.executeSql("DELETE FROM " + source + " WHERE id = 7");
+    Request old = Request.of(Route.COPY, List.of(FIRST), "old");
+    Request recent = new Request(Route.COPY, List.of(SECOND), "recent", "recent", false);
+    assertThat(List.of(sendLoad(source, old), sendLoad(source, recent))).containsOnly(SUCCESS);
+    String partial = createTable();
+    String empty = createTable();
+    cluster.executeSql("INSERT INTO %s SELECT * FROM %s WHERE id < 10".formatted(partial, source));
+    cluster.executeSql("INSERT INTO %s SELECT * FROM %s WHERE id < 0".formatted(empty, source));
+    assertThat(List.of(sendLoad(partial, recent), sendLoad(empty, old))).containsOnly(SUCCESS);
+    assertThat(sendLoad(partial, old)).isEqualTo("23505");
+  }
+
+  @Test
+  void deletionInACopyAllowsOverwritesOfOtherDays() throws Exception {
+    String reused = createTable();
+    String staged = createTable();
+    for (Input input : ORIGINAL) {
+      cluster.executeSql("TRUNCATE " + reused);
+      assertThat(sendLoad(reused, Request.of(Route.COPY, List.of(input), input.note)))
+          .isEqualTo(SUCCESS);
+      cluster.executeSql(
+          "SET skipline.load_id = '%s'; INSERT INTO %s TABLE %s".formatted(input.note, staged, reused));
+    }
+    String rewritten = createTable();
+    for (Input input : ORIGINAL) {
+      assertThat(sendLoad(rewritten, Request.of(Route.COPY, List.of(input), input.note)))
+          .isEqualTo(SUCCESS);
+    }
     cluster.executeSql(
-        "CREATE TABLE %s WITH (time_column = 'day') AS SELECT * FROM %s".formatted(copy, source));
-    cluster.executeSql("DROP TABLE " + source);
-    cluster.executeSql("PURGE REMOVAL " + findRemovalId(source, "drop_table"));
-    sendLoad(copy, new Request(Route.COPY, ORIGINAL, "b", null, true));
-    assertThat(cluster.queryRows("SELECT id FROM " + copy + " WHERE id = 7")).isEmpty();
+        "SET skipline.replace_load_id = 'second'; INSERT INTO %1$s SELECT * FROM %1$s WHERE id >= 10"
+            .formatted(rewritten));
+    for (String table : List.of(staged, rewritten)) {
+      cluster.executeSql("DELETE FROM " + table + " WHERE id = 17");
+      for (Input input : List.of(OTHER.getFirst(), FIRST)) {
+        overwriteDay(table, input).assertSuccess();
+      }
+      assertThat(overwriteDay(table, SECOND).errors()).contains("55000");
+      assertThat(listRows(table)).hasSize(19);
+    }
+  }
+
+  private CommandResult overwriteDay(String table, Input input) throws IOException {
+    return runCommand(
+        table,
+        "--replace-range",
+        input.day.toString(),
+        input.day.plusDays(1).toString(),
+        writeFile(input).toString());
+  }
+
+  /** The new table has its rows in the load "copy". */
+  private static void swapTable(String table, Swap swap) throws Exception {
+    try (Connection connection = cluster.connect()) {
+      String source = table;
+      if (swap == Swap.THROUGH_TEMPORARY_TABLE) {
+        source = "intermediate";
+        TestCluster.executeSql(connection, "CREATE TEMP TABLE intermediate AS TABLE " + table);
+      }
+      String creation = "CREATE TABLE swapped WITH (time_column = 'day') AS TABLE " + source;
+      if (swap == Swap.KEEPING_LARGE_SOURCE || swap == Swap.PURGING_LARGE_SOURCE) {
+        // Only the first load of a table lists more than a few files per row.
+        TestCluster.executeSql(connection, creation + " LIMIT 0");
+        creation = "INSERT INTO swapped TABLE " + source;
+      }
+      TestCluster.executeSql(connection, "SET skipline.load_id = 'copy'; " + creation);
+      TestCluster.executeSql(
+          connection, "DROP TABLE %1$s; ALTER TABLE swapped RENAME TO %1$s".formatted(table));
+    }
+    if (swap != Swap.KEEPING_SOURCE && swap != Swap.KEEPING_LARGE_SOURCE) {
+      cluster.executeSql("PURGE REMOVAL " + findRemovalId(table, "drop_table"));
+    }
   }
 
   @Test
@@ -525,29 +662,32 @@ class RevivalTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("V18")
-  void lateRetryOfLargeQueryDoesNotUndoLaterReplacement() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void lateRetryOfLargeQueryDoesNotUndoLaterReplacement(Route laterRoute) throws Exception {
     String table = createTable();
     Request first = new Request(Route.QUERY, List.of(FIRST, CORRECTED), "a", "a", false);
-    Request second = new Request(Route.COPY, OTHER, "a", "a", false);
-    for (Request request : List.of(Request.of(Route.COPY, ORIGINAL, "a"), first, second)) {
-      String state = sendLoad(table, request);
-      checkState(state.equals(SUCCESS), "%s failed with %s", request, state);
+    Request second = new Request(laterRoute, OTHER, "a", "a", false);
+    // The same query may refresh its own result.
+    for (Request request : List.of(Request.of(Route.COPY, ORIGINAL, "a"), first, first, second)) {
+      assertThat(sendLoad(table, request)).as("%s", request).isEqualTo(SUCCESS);
     }
-    var _ = sendLoad(table, first);
+    assertThat(sendLoad(table, first)).isEqualTo("23505");
     assertThat(listRows(table)).isEqualTo(second.listRows());
+    assertThat(sendLoad(table, new Request(Route.QUERY, ORIGINAL, "a", "a", false)))
+        .isEqualTo(SUCCESS);
   }
 
   /** Release 0.2.0 loaded this file under {@code hour=09}. */
   @Test
-  @ExpectedFailure("V20")
   void paddedPartitionValueOfEarlierReleaseIsRecognized() throws Exception {
     restoreTableOfEarlierRelease("padded", 1);
-    Path partition = Files.createDirectory(directory.resolve("hour=9"));
-    var _ =
-        runCommand("padded", Files.writeString(partition.resolve("a.csv"), "id\n1\n").toString());
-    assertThat(cluster.queryRows("TABLE padded")).containsExactly("1|9");
+    for (String name : List.of("hour=9", "hour=009", "hour=8")) {
+      Path partition = Files.createDirectory(directory.resolve(name));
+      runCommand("padded", Files.writeString(partition.resolve("a.csv"), "id\n1\n").toString())
+          .assertSuccess();
+    }
+    assertThat(cluster.queryRows("TABLE padded")).containsExactlyInAnyOrder("1|8", "1|9");
   }
 
   /** Release 0.2.0 created the table by CREATE TABLE AS, with the row (1, 2026-01-01). */

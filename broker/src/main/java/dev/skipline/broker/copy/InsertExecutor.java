@@ -1,5 +1,6 @@
 package dev.skipline.broker.copy;
 
+import dev.skipline.core.type.TextFormat;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.broker.definition.DefinitionExecutor;
@@ -42,6 +43,11 @@ import org.jspecify.annotations.Nullable;
 public record InsertExecutor(
     RunningStatement statement, QueryProcessor processor, Transaction transaction) {
   private static final String CREATE_TAG = "CREATE TABLE AS";
+
+  /** The stored tables that a statement reads, and its text with its parameters. */
+  private record Sources(Set<Long> tableIds, String text) {
+    static final Sources NONE = new Sources(Set.of(), "");
+  }
 
   /** Returns the function that binds the rows of {@code insert} with the types of their columns. */
   public static Function<BindContext, BoundQuery> createBinder(
@@ -93,11 +99,11 @@ public record InsertExecutor(
           columns.subList(0, Math.max(1, processor.checkQuery(binder, parameters).names().size()));
     }
     authorizeLoad(table, columns, false, statement);
-    Set<Long> sourceIds = insert.readsRelations() ? recordCopy(binder, parameters) : Set.of();
+    Sources sources = insert.readsRelations() ? recordCopy(binder, parameters) : Sources.NONE;
     long rowCount =
         insert.query().body() instanceof QueryBody.Values && !insert.readsRelations()
             ? appendValues(table, listTargets(insert, table), binder, parameters)
-            : appendQueryRows(table, listTargets(insert, table), binder, parameters, sourceIds);
+            : appendQueryRows(table, listTargets(insert, table), binder, parameters, sources);
     transaction.addInsertTarget(insert.table());
     processor.addLoadTarget(insert.table(), table);
     return "INSERT 0 " + rowCount;
@@ -117,7 +123,7 @@ public record InsertExecutor(
     try (BatchCursor rows = query.openCursor()) {
       Batch first = rows.readBatch();
       if (first == null) {
-        return appendRows(table, columns, () -> BatchCursor.of(List.of()), Set.of());
+        return appendRows(table, columns, () -> BatchCursor.of(List.of()), Sources.NONE);
       }
       List<Integer> columnIds = columns.stream().map(Column::id).toList();
       for (Column column : table.columns()) {
@@ -128,12 +134,11 @@ public record InsertExecutor(
       }
       Iterator<Batch> checked = List.of(first).iterator();
       BatchCursor allRows = () -> checked.hasNext() ? checked.next() : rows.readBatch();
-      return appendRows(table, columns, () -> allRows, Set.of());
+      return appendRows(table, columns, () -> allRows, Sources.NONE);
     }
   }
 
-  /** Returns the IDs of the stored tables that the query reads. */
-  private Set<Long> recordCopy(
+  private Sources recordCopy(
       Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
     Set<Long> tableIds = processor.collectReadTableIds(binder, parameters);
     Set<Long> sourceTableIds = new HashSet<>();
@@ -143,7 +148,15 @@ public record InsertExecutor(
           sourceTableIds.add(table.schema().id());
           statement.getDatabase().recordCopy(table.schema(), processor.getSnapshot());
         });
-    return sourceTableIds;
+    List<String> parameterTexts =
+        parameters.stream()
+            .map(parameter -> {
+              Object value = parameter.value();
+              return value == null ? "" : "=" + TextFormat.UTC.formatValue(parameter.type(), value);
+            })
+            .toList();
+    return new Sources(
+        sourceTableIds, statement.createRecord(null, List.of()).text() + parameterTexts);
   }
 
   private long appendQueryRows(
@@ -151,19 +164,21 @@ public record InsertExecutor(
       List<Column> targets,
       Function<BindContext, BoundQuery> binder,
       List<Constant> parameters,
-      Set<Long> sourceTableIds) {
+      Sources sources) {
     QueryProcessor.PlannedQuery query = processor.planQuery(binder, parameters);
     return appendRows(
-        table, targets.subList(0, query.columns().size()), query::openForLoad, sourceTableIds);
+        table, targets.subList(0, query.columns().size()), query::openForLoad, sources);
   }
 
   private long appendRows(
       TableSchema table,
       List<Column> columns,
       Supplier<BatchCursor> openRows,
-      Set<Long> sourceTableIds) {
+      Sources sources) {
     TableLoad load = transaction.joinLoad(table, columns, statement.getSettings());
-    load.addSourceTables(sourceTableIds);
+    if (!sources.tableIds.isEmpty()) {
+      load.addQuery(sources.tableIds, sources.text);
+    }
     try (BatchCursor rows = openRows.get()) {
       long rowCount = load.appendRows(rows, columns, statement.getContext());
       statement.addRows(rowCount);
@@ -213,14 +228,14 @@ public record InsertExecutor(
     }
     // The provisional table has shown that the definition is valid, before the query runs.
     database.rollBackStagedChanges(database.getStagedCount() - 1);
-    Set<Long> sourceIds = recordCopy(binder, parameters);
+    Sources sources = recordCopy(binder, parameters);
     try (SpillFile file = processor.getSpillSpace().createFile();
         BatchCursor rows = processor.planQuery(rowBinder, parameters).openCursor()) {
       MeasuredRows measured = new MeasuredRows(rows, targets, file);
       table = stageTable(create, columns, measured::chooseType);
       return table == null
           ? CREATE_TAG
-          : "SELECT " + appendRows(table, table.columns(), measured::openCursor, sourceIds);
+          : "SELECT " + appendRows(table, table.columns(), measured::openCursor, sources);
     }
   }
 

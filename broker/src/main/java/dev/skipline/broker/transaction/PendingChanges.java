@@ -1,5 +1,7 @@
 package dev.skipline.broker.transaction;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.settings.LoadSettings;
@@ -58,7 +60,7 @@ final class PendingChanges {
    * @param isRepeated whether an earlier attempt of the transaction has committed it
    */
   private record StagedLoad(
-      long tableId, LoadSettings settings, int inputCount, boolean isRepeated) {}
+      long tableId, LoadSettings settings, int inputCount, boolean isRepeated, boolean isRetriedInsert) {}
 
   private record Definition(Consumer<QueryContext> action, long loadVersion) {}
 
@@ -158,7 +160,7 @@ final class PendingChanges {
                   pending.table.id(),
                   pending.settings,
                   pending.inputCount,
-                  database.getStagedCount() == stagedCount));
+                  database.getStagedCount() == stagedCount, pending.load.isRetriedInsert()));
           loadsByTable.remove(pending.table.id());
           pending.load.close();
         }
@@ -241,6 +243,16 @@ final class PendingChanges {
             load.settings.loadId());
       }
     }
+  }
+
+  /** After the commit, returns the IDs of the tables whose inserted rows were a retry. */
+  Set<Long> collectRetriedTableIds() {
+    return Stream.concat(
+            stagedLoads.stream().filter(StagedLoad::isRetriedInsert).map(StagedLoad::tableId),
+            loadsByTable.values().stream()
+                .filter(pending -> pending.load.isRetriedInsert())
+                .map(pending -> pending.table.id()))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the number of COPY and INSERT statements that have joined a load. */

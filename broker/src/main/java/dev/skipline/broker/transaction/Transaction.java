@@ -78,6 +78,14 @@ public final class Transaction {
       LoadTargets.Mark targets,
       long cursorDeclarationCount) {}
 
+  /**
+   * @param retriedTableIds the tables in which an earlier attempt had committed the first part, so
+   *     that they may have the rest too
+   * @param hasDriverPageSize whether the first part has one of the {@link #SPLIT_BATCH_INPUT_COUNTS}
+   */
+  private record SplitBatch(
+      LoadSettings settings, Set<Long> retriedTableIds, boolean hasDriverPageSize) {}
+
   private final SessionCursors cursors;
   private Settings defaults;
   private final SavepointStack<Savepoint> savepoints = new SavepointStack<>();
@@ -93,8 +101,8 @@ public final class Transaction {
   /** The settings of the latest COPY or INSERT since the last load ended; null without one. */
   private @Nullable LoadSettings attemptedLoad;
 
-  /** The settings of the previous transaction's load, if that may be the first part of a batch. */
-  private @Nullable LoadSettings splitBatch;
+  /** The previous transaction's load, if that may be the first part of a batch. */
+  private @Nullable SplitBatch splitBatch;
 
   private @Nullable Instant startTime;
 
@@ -359,6 +367,9 @@ public final class Transaction {
     if (setting == Setting.LOAD_ID) {
       splitBatch = null;
     }
+    if (setting == Setting.DEFAULT_TRANSACTION_READ_ONLY) {
+      pinAccessMode();
+    }
     boolean lasts =
         !local
             && setting != Setting.TRANSACTION_READ_ONLY
@@ -371,6 +382,14 @@ public final class Transaction {
                 ? settings.lastingGuard.recordAssignment(setting, newValue)
                 : settings.lastingGuard,
             settings.effectiveGuard.recordAssignment(setting, newValue));
+  }
+
+  /** Keeps a change of the default from applying to this transaction, even an implicit one. */
+  private void pinAccessMode() {
+    setValue(
+        Setting.TRANSACTION_READ_ONLY,
+        settings.effective.getValue(Setting.TRANSACTION_READ_ONLY),
+        true);
   }
 
   public void resetSettings() {
@@ -402,10 +421,7 @@ public final class Transaction {
 
   public void beginBlock() {
     // A later change of a default applies to the next transaction.
-    setValue(
-        Setting.TRANSACTION_READ_ONLY,
-        settings.effective.getValue(Setting.TRANSACTION_READ_ONLY),
-        true);
+    pinAccessMode();
     if (snapshot == null) {
       setValue(
           Setting.TRANSACTION_ISOLATION,
@@ -431,15 +447,17 @@ public final class Transaction {
    */
   public TableLoad joinLoad(TableSchema table, List<Column> columns, Settings statementSettings) {
     LoadSettings loadSettings = LoadSettings.of(statementSettings);
-    checkNotSplitBatch();
+    checkNotSplitBatch(table);
     settings.effectiveGuard.checkLoad(loadSettings);
     return changes.joinLoad(table, columns, loadSettings);
   }
 
   /** The rest of a batch would lack its load settings, so a retry would add those rows again. */
-  private void checkNotSplitBatch() {
-    if (splitBatch != null && status == TransactionStatus.IDLE) {
-      attemptedLoad = splitBatch;
+  private void checkNotSplitBatch(TableSchema table) {
+    if (splitBatch != null
+        && status == TransactionStatus.IDLE
+        && (splitBatch.hasDriverPageSize || splitBatch.retriedTableIds.contains(table.id()))) {
+      attemptedLoad = splitBatch.settings;
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the driver seems to have split a batch: its first part has committed as a load and used up the load settings; drop or replace that load and send the batch with autocommit off, or RESET skipline.load_id before another load");
@@ -459,10 +477,12 @@ public final class Transaction {
     List<LoadSettings> loads = changes.listLoadSettings();
     splitBatch = null;
     if (keepsSettings && !loads.isEmpty()) {
-      if (status == TransactionStatus.IDLE
-          && !loads.getLast().values().isEmpty()
-          && SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount())) {
-        splitBatch = loads.getLast();
+      if (status == TransactionStatus.IDLE && !loads.getLast().values().isEmpty()) {
+        splitBatch =
+            new SplitBatch(
+                loads.getLast(),
+                changes.collectRetriedTableIds(),
+                SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount()));
       }
       defaults = LoadSettings.clearValues(defaults, LoadSettings.EMPTY);
       committed = settings;

@@ -102,7 +102,11 @@ public final class BackupState {
     editor.putTable(
         new Table(
             newSchema, PartSets.replaceParts(Map.of(), List.of(), parts), learnedProjections));
-    editor.loads = editor.loads.plus(tableId, backup.getLoads(schema.id()));
+    Map<String, LoadRecord> loads = backup.getLoads(schema.id());
+    editor.loads =
+        editor.loads.plus(
+            tableId,
+            TreePMap.from(Maps.transformValues(loads, load -> load.replaceTableId(schema.id(), tableId))));
     if (backup.erasures().isPurging(schema.id())) {
       editor.erasures =
           ErasureLog.EMPTY.withErasures(List.of(Erasure.create(0, tableId, newSchema.name(), 0)));

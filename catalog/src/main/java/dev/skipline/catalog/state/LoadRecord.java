@@ -210,6 +210,20 @@ public record LoadRecord(
     return files == null ? List.of() : requireNonNullElse(files.sourceTableIds(), List.of());
   }
 
+  /** Returns null unless its queries have read tables. */
+  public @Nullable SourceSummary findSourceSummary() {
+    return files == null || files.sourceTableIds() == null
+        ? null
+        : requireNonNullElse(files.sourceSummary(), SourceSummary.UNKNOWN);
+  }
+
+  /** Returns this record after an erasure that may have covered an earlier load with its ID. */
+  public LoadRecord recordSupersededErasure() {
+    return supersededDigests.isEmpty()
+        ? this
+        : withOverwrites(getOverwrites().recordSupersededDeletion());
+  }
+
   /**
    * Returns this record after an erasure in {@code table}. Its condition sees only present rows, so
    * any other row of this ID counts as deleted.
@@ -306,6 +320,19 @@ public record LoadRecord(
         rootNumbers,
         lastDays,
         files);
+  }
+
+  /** See {@link LoadedFiles#replaceTableId}. */
+  LoadRecord replaceTableId(long oldTableId, long newTableId) {
+    return copyWith(
+        removed,
+        supersededDigests,
+        incomplete,
+        restoreVersion,
+        legacyDigest,
+        rootNumbers,
+        expiredStrayDays,
+        files == null ? null : files.replaceTableId(oldTableId, newTableId));
   }
 
   /** Returns this load as the successor of {@code previous}, whose late retries it must refuse. */

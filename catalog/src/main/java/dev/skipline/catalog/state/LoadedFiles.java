@@ -24,13 +24,18 @@ import org.jspecify.annotations.Nullable;
  *     or below that feature level
  * @param mappingDigest covers the column that each field of its files went to; null if it has no
  *     file, or below that feature level
+ * @param sourceSummary null unless it has {@code sourceTableIds}
+ * @param queryEntry null unless it has the result of a large query. Its key covers the text and
+ *     parameters of the statements, and the rest the number and times of the rows.
  */
 public record LoadedFiles(
     String entries,
     String supersededEntries,
     @Nullable Coverage coverage,
     @Nullable List<Long> sourceTableIds,
-    @Nullable String mappingDigest) {
+    @Nullable String mappingDigest,
+ @Nullable SourceSummary sourceSummary,
+ @Nullable String queryEntry) {
   /** Which rows of a load come from an input with an entry. */
   public enum Coverage {
     @Tag(1)
@@ -48,8 +53,10 @@ public record LoadedFiles(
   /** Keeps a commit within one log entry. */
   public static final int MAX_FILE_COUNT = 100_000;
 
+  public static final int ENTRY_LENGTH = 32;
+
   private static final int KEY_LENGTH = 24;
-  private static final int ENTRY_LENGTH = 32;
+  private static final long UNKNOWN_TABLE_ID = -1;
 
   /** Returns the record of a load from below {@link LoadRecord#FEATURE_LEVEL}. */
   public static LoadedFiles of(List<String> entries) {
@@ -66,7 +73,26 @@ public record LoadedFiles(
         "",
         coverage,
         sourceTableIds.isEmpty() ? null : sourceTableIds,
-        mappingDigest);
+        mappingDigest, null, null);
+  }
+
+  public LoadedFiles withQueries(@Nullable SourceSummary summary, @Nullable String entry) {
+    return new LoadedFiles(
+        entries, supersededEntries, coverage, sourceTableIds, mappingDigest, summary, entry);
+  }
+
+  /** Returns the record for a restored table, in whose cluster other IDs may mean other tables. */
+  LoadedFiles replaceTableId(long oldTableId, long newTableId) {
+    return sourceTableIds == null
+        ? this
+        : new LoadedFiles(
+            entries,
+            supersededEntries,
+            coverage,
+            sourceTableIds.stream().map(id -> id == oldTableId ? newTableId : UNKNOWN_TABLE_ID).distinct().toList(),
+            mappingDigest,
+            sourceSummary,
+            queryEntry);
   }
 
   int countEntries() {
@@ -88,7 +114,11 @@ public record LoadedFiles(
   }
 
   LoadedFiles withoutSupersededEntries() {
-    return new LoadedFiles(entries, "", coverage, sourceTableIds, mappingDigest);
+    return withEntries(entries, "");
+  }
+
+  private LoadedFiles withEntries(String newEntries, String newSupersededEntries) {
+    return new LoadedFiles(newEntries, newSupersededEntries, coverage, sourceTableIds, mappingDigest, sourceSummary, queryEntry);
   }
 
   public List<String> listSupersededEntries() {
@@ -101,7 +131,7 @@ public record LoadedFiles(
         : Set.copyOf(Lists.transform(files.listEntries(), LoadedFiles::getKey));
   }
 
-  private static List<String> splitEntries(String entries) {
+  public static List<String> splitEntries(String entries) {
     return Splitter.fixedLength(ENTRY_LENGTH).omitEmptyStrings().splitToList(entries);
   }
 
@@ -111,15 +141,27 @@ public record LoadedFiles(
     if (previous == null) {
       return files;
     }
-    String entries = files == null ? "" : files.entries;
+    LoadedFiles successor = files == null ? of(List.of()) : files;
     Set<String> superseded =
         new LinkedHashSet<>(splitEntries(previous.supersededEntries + previous.entries));
-    splitEntries(entries).forEach(superseded::remove);
-    return new LoadedFiles(
-        entries,
-        String.join("", superseded),
-        files == null ? null : files.coverage,
-        files == null ? null : files.sourceTableIds,
-        files == null ? null : files.mappingDigest);
+    successor.listEntries().forEach(superseded::remove);
+    if (previous.queryEntry != null && !successor.hasSameQuery(previous)) {
+      superseded.add(previous.queryEntry);
+    }
+    return successor.withEntries(successor.entries, String.join("", superseded));
+  }
+
+  /** Returns whether other content has taken the ID of {@code current} from this large query. */
+  public boolean repeatsSupersededQuery(LoadedFiles current) {
+    // The same statement again is a refresh, which reads newer rows than the load that it replaces.
+    return queryEntry != null
+        && !hasSameQuery(current)
+        && current.listSupersededEntries().contains(queryEntry);
+  }
+
+  private boolean hasSameQuery(LoadedFiles other) {
+    return queryEntry != null
+        && other.queryEntry != null
+        && getKey(queryEntry).equals(getKey(other.queryEntry));
   }
 }

@@ -103,8 +103,13 @@ final class BufferedLoad implements TableLoad {
   }
 
   @Override
-  public void addSourceTables(Set<Long> tableIds) {
-    load.addSourceTables(tableIds);
+  public void addQuery(Set<Long> tableIds, String text) {
+    load.addQuery(tableIds, text);
+  }
+
+  @Override
+  public boolean isRetriedInsert() {
+    return load.isRetry() && !insertedRows.isEmpty();
   }
 
   private long appendHeldRows(HeldRows rows, List<Column> columns, QueryContext context) {

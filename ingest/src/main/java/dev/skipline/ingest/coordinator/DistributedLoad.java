@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.planner.database.TableLoad;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.UpgradeRules;
@@ -68,7 +70,7 @@ final class DistributedLoad implements CopyLoad {
   private final RemovalTargets replacedLoads;
   private final Shuffle shuffle;
   private final SplitUploader uploader;
-  private final LoadInputs inputs = new LoadInputs();
+  private final LoadInputs inputs = new LoadInputs(this::hasLegacyEntries);
   private final Map<Long, NodeAddress> brokersByWriteId = new HashMap<>();
 
   /** The users of this transaction, and of the others whose runs it has received. */
@@ -94,6 +96,8 @@ final class DistributedLoad implements CopyLoad {
   private boolean membersCountBlankRows = true;
 
   private final Set<Long> sourceTableIds = new TreeSet<>();
+  private @Nullable String queryDigest;
+  private boolean isRetry;
   private boolean hasInsertedRows;
   private boolean hasHeldRows;
   private int lastListedColumnId;
@@ -175,8 +179,15 @@ final class DistributedLoad implements CopyLoad {
     inputs.addInsertedRows(rows);
   }
 
-  void addSourceTables(Set<Long> tableIds) {
+  /** See {@link TableLoad#addQuery}. */
+  void addQuery(Set<Long> tableIds, String text) {
     sourceTableIds.addAll(tableIds);
+    queryDigest = DigestingStream.hashStrings(List.of(requireNonNullElse(queryDigest, ""), text));
+  }
+
+  /** Returns whether the commit has found the same content under this load's ID. */
+  boolean isRetry() {
+    return isRetry;
   }
 
   /** Returns the latest load with this one's ID, as of the cached state. */
@@ -184,6 +195,13 @@ final class DistributedLoad implements CopyLoad {
     return requestedLoadId == null
         ? null
         : coordinator.catalog.getCachedState().getLoads(job.getSchema().id()).get(requestedLoadId);
+  }
+
+  /** Returns whether the table, or one that it may be a copy of, has entries of release 0.2.0. */
+  private boolean hasLegacyEntries() {
+    return coordinator.catalog.getCachedState().getLoads(job.getSchema().id()).values().stream()
+        .map(LoadRecord::files)
+        .anyMatch(files -> files != null && (files.coverage() == null || files.sourceTableIds() != null));
   }
 
   private long appendInput(
@@ -470,6 +488,7 @@ final class DistributedLoad implements CopyLoad {
           coordinator.catalog.getCachedState().getTable(job.getSchema().id()),
           original);
       exchange.reportRepetition(listMemberWriteIds(), original.loadVersion());
+      isRetry = true;
       return _ -> original.loadVersion();
     }
     LoadTopology.Position shard = topology.shard();
@@ -516,6 +535,7 @@ final class DistributedLoad implements CopyLoad {
             job.getSchema().lastColumnId(),
             contentDigests,
             listMemberWriteIds());
+    isRetry = original != null && load.matchesDigest(original.digest());
     LoadContent content =
         new LoadContent(
             files,
@@ -524,7 +544,7 @@ final class DistributedLoad implements CopyLoad {
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
             hasInsertedRows,
             lastListedColumnId,
-            List.copyOf(sourceTableIds));
+            List.copyOf(sourceTableIds), queryDigest);
     DuplicateCheck duplicates =
         new DuplicateCheck(
             duplicatePolicy,
@@ -559,6 +579,7 @@ final class DistributedLoad implements CopyLoad {
             load.withOrigin(describeOrigin(parts, context)),
             parts,
             replacedLoads,
+ content,
             duplicates,
             new RevivalCheck(content),
             overwrite);

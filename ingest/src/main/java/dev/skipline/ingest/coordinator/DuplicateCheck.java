@@ -248,7 +248,11 @@ final class DuplicateCheck {
   /** Throws if a file may be in a load whose digest cannot show that. */
   private void checkLoadsWithoutEntries(CatalogState state) {
     String idPrefix = policy.idPrefix();
-    if (idPrefix == null || isOverwrite) {
+    if (idPrefix == null) {
+      return;
+    }
+    if (isOverwrite) {
+      checkCopiedOverwrites(state);
       return;
     }
     TableSchema schema = state.getTable(recovery.tableId()).schema();
@@ -262,6 +266,18 @@ final class DuplicateCheck {
         SourceLoads.findSources(
             state, loads.stream().filter(PossibleDuplicates::refusesOwnFiles).toList())) {
       PossibleDuplicates.checkCopies(content, sources, schema);
+    }
+  }
+
+  /** Throws if the load repeats an overwrite of a table from which this one has rows. */
+  private void checkCopiedOverwrites(CatalogState state) {
+    List<LoadRecord> copies =
+        SourceSummaries.findCopiesOfOverwrite(state, listLoads(state), content.digests().getFirst());
+    if (!copies.isEmpty()) {
+      throw SqlException.of(
+          SqlState.UNIQUE_VIOLATION,
+          "the same overwrite was applied to a table that was read by the query of load \"%s\"; use a new --load-id to overwrite the range again, including the rows that arrived since",
+          copies.getLast().loadId());
     }
   }
 

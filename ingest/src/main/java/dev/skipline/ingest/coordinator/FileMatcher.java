@@ -103,6 +103,13 @@ final class FileMatcher {
     return matches;
   }
 
+  /** Returns the matches of the concatenated {@code entries}, which {@code load} stores. */
+  List<Match> findEntryMatches(LoadRecord load, String entries) {
+    List<Match> matches = new ArrayList<>();
+    addEntryMatches(matches, load, LoadedFiles.splitEntries(entries), false);
+    return matches;
+  }
+
   private void addDigestMatches(
       List<Match> matches, LoadRecord load, String digest, boolean isSuperseded) {
     filesByLoadDigest

@@ -84,7 +84,7 @@ final class InsertedRows {
         RowExtent.ofRowCount(rowCount),
         LoadedFiles.formatEntry(formatDigest("positions", sumByPosition), orderDigest),
         null,
-        null);
+        null, List.of());
   }
 
   private String formatDigest(String label, long hash) {

@@ -1,5 +1,8 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.Comparator;
+import java.util.Map;
+import dev.skipline.formats.RowExtent;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
@@ -64,15 +67,17 @@ final class LoadCommitter {
       Commit.NewLoad load,
       List<Part> loadParts,
       RemovalTargets replacedLoads,
+      LoadContent content,
       DuplicateCheck duplicates,
       RevivalCheck revivals,
       @Nullable RangeOverwrite overwrite) {
+    RowExtent rows = measureRows(loadParts);
     try {
       return commitWithRetries(state -> {
-        Commit commit =
-            prepareLoad(
-                state, duplicates.checkLoad(state, load), loadParts, replacedLoads, overwrite);
-        revivals.checkCommit(state, commit, !replacedLoads.loadIds().isEmpty());
+        Commit.NewLoad checkedLoad =
+            content.describeQueries(state, job.getSchema().id(), duplicates.checkLoad(state, load), rows);
+        Commit commit = prepareLoad(state, checkedLoad, loadParts, replacedLoads, overwrite);
+        revivals.checkCommit(state, commit, rows, !replacedLoads.loadIds().isEmpty());
         return commit;
       });
     } catch (SqlException failure) {
@@ -89,6 +94,27 @@ final class LoadCommitter {
       }
       throw failure;
     }
+  }
+
+  /** The main day of the result is a stray day only if all rows are stray. */
+  private static RowExtent measureRows(List<Part> loadParts) {
+    List<Part> baseParts = PartSets.selectParts(loadParts, Projection.BASE_ID);
+    Map<Integer, Long> rowCountsByDay =
+        baseParts.stream()
+            .collect(Collectors.groupingBy(Part::day, Collectors.summingLong(Part::rowCount)));
+    return baseParts.stream()
+        .sorted(Comparator.comparingInt(Part::day))
+        .map(part ->
+            part.day() == Part.NO_DAY
+                ? new RowExtent(part.rowCount(), Long.MAX_VALUE, Long.MIN_VALUE, part.day(), rowCountsByDay.getOrDefault(part.day(), 0L))
+                : new RowExtent(
+                    part.rowCount(),
+                    part.minTime(),
+                    part.maxTime(),
+                    part.day(),
+                    part.isStray() ? 0 : rowCountsByDay.getOrDefault(part.day(), 0L)))
+        .reduce(RowExtent::merge)
+        .orElse(RowExtent.EMPTY);
   }
 
   private Commit prepareLoad(
@@ -151,7 +177,7 @@ final class LoadCommitter {
     return completed;
   }
 
-  private static void checkUpgraded(CatalogState state, String operation) {
+  static void checkUpgraded(CatalogState state, String operation) {
     if (state.featureLevel() < LoadRecord.FEATURE_LEVEL) {
       throw SqlException.of(
           SqlState.FEATURE_NOT_SUPPORTED,

@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasInsertedRows whether one of {@code files} stands for the rows of INSERT statements
  * @param lastListedColumnId the greatest ID in the column list of a COPY; 0 if none has one
  * @param sourceTableIds the tables that its queries have read, in ascending order
+ * @param queryDigest covers the text and parameters of those queries; null if there is none
  */
 record LoadContent(
     List<FileDigest> files,
@@ -35,7 +38,8 @@ record LoadContent(
     List<String> digests,
     boolean hasInsertedRows,
     int lastListedColumnId,
-    List<Long> sourceTableIds) {
+    List<Long> sourceTableIds,
+ @Nullable String queryDigest) {
 
   /**
    * Returns {@code digests}, and the content digest of {@code load} if it has exactly {@code files}
@@ -117,6 +121,31 @@ record LoadContent(
     List<String> digests =
         files.stream().map(FileDigest::mappingDigest).filter(Objects::nonNull).toList();
     return digests.isEmpty() ? null : LoadDigests.sumDigests(digests);
+  }
+
+  /** Returns {@link #files} without the inserted rows. */
+  List<FileDigest> listReadFiles() {
+    return hasInsertedRows
+        ? files.stream().filter(file -> file.interpretedDigest() != null).toList()
+        : files;
+  }
+
+  /** Returns {@code load}, which has {@code rows}, with the record of what its queries read. */
+  Commit.NewLoad describeQueries(
+      CatalogState state, long tableId, Commit.NewLoad load, RowExtent rows) {
+    LoadedFiles loadedFiles = load.files();
+    if (loadedFiles == null || queryDigest == null || state.featureLevel() < LoadRecord.FEATURE_LEVEL) {
+      return load;
+    }
+    String rowDigest =
+        DigestingStream.hashStrings(
+            List.of(rows.rowCount() + " " + rows.minTime() + " " + rows.maxTime()));
+    return load.withDuplicateCheck(
+        load.uniqueFile(),
+        loadedFiles.withQueries(
+            SourceSummaries.summarizeSources(state, tableId, sourceTableIds, load.origin(), rows.rowCount()),
+            coverage == Coverage.ALL_FILES ? LoadedFiles.formatEntry(queryDigest, rowDigest) : null),
+        load.checkedVersion());
   }
 
   FileMatcher createMatcher() {

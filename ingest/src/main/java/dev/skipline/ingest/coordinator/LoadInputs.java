@@ -1,5 +1,10 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import com.google.common.collect.Lists;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -18,11 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The identities and reports of the inputs of one transaction. */
 final class LoadInputs {
+  private static final int MAX_MIXED_VALUE_COUNT = 5;
+  private static final int MAX_PADDED_DIGIT_COUNT = 6;
+
   /**
    * @param file null if the input has encoded rows of INSERT statements
    */
   private record PendingInput(InputReport report, @Nullable FileDigest file) {}
 
+  private final Supplier<Boolean> hasLegacyEntries;
   private final List<ContentDigest> digests = new ArrayList<>();
   private final List<FileDigest> files = new ArrayList<>();
   private final List<PendingInput> pendingInputs = new ArrayList<>();
@@ -30,6 +39,14 @@ final class LoadInputs {
   private boolean hasPartitionValues;
   private boolean hasContent;
   private boolean countsBlankRows = true;
+
+  /**
+   * @param hasLegacyEntries whether the table has a load whose entries cover partition values only
+   *     as they were written
+   */
+  LoadInputs(Supplier<Boolean> hasLegacyEntries) {
+    this.hasLegacyEntries = Suppliers.memoize(hasLegacyEntries::get);
+  }
 
   /**
    * Reads the rest of {@code content}, whose splits may still be decoding.
@@ -56,12 +73,20 @@ final class LoadInputs {
       columnIdsByEarlierKey.put(
           LoadedFiles.getKey(content.computeEntry(formatPartition(values, columnId))), columnId);
     }
-    List<String> normalizedPartition =
-        formatPartition(
-            values.stream()
-                .map(value -> value.normalizeText(options.fileName(), options.valueOptions()))
-                .toList(),
-            Integer.MAX_VALUE);
+    List<PartitionValue> normalizedValues =
+        values.stream()
+            .map(value -> value.normalizeText(options.fileName(), options.valueOptions()))
+            .toList();
+    List<String> normalizedPartition = formatPartition(normalizedValues, Integer.MAX_VALUE);
+    List<String> paddedEntries =
+        values.isEmpty() || !hasLegacyEntries.get()
+            ? List.of()
+            : listPaddedValues(normalizedValues)
+                .map(padded -> formatPartition(padded, Integer.MAX_VALUE))
+                .distinct()
+                .filter(padded -> !padded.equals(partition) && !padded.equals(normalizedPartition))
+                .map(content::computeEntry)
+                .toList();
     List<String> directories = PartitionValue.listDirectories(options.partitionPath());
     FileDigest file =
         new FileDigest(
@@ -78,8 +103,20 @@ final class LoadInputs {
             normalizedPartition.equals(partition)
                 ? null
                 : content.computeEntry(normalizedPartition),
-            DigestingStream.hashStrings(List.of(report.getFieldMapping())));
+            DigestingStream.hashStrings(List.of(report.getFieldMapping())), paddedEntries);
     pendingInputs.add(new PendingInput(report, isFile ? file : null));
+  }
+
+  /** Returns the usual spellings: some numbers with two digits, or all with one width. */
+  private static Stream<List<PartitionValue>> listPaddedValues(List<PartitionValue> values) {
+    List<List<PartitionValue>> choices =
+        values.stream().map(value -> Stream.of(value, value.padNumber(2)).distinct().toList()).toList();
+    Stream<List<PartitionValue>> mixedWidths =
+        values.size() <= MAX_MIXED_VALUE_COUNT ? Lists.cartesianProduct(choices).stream() : Stream.of();
+    return Stream.concat(
+        mixedWidths,
+        IntStream.rangeClosed(2, MAX_PADDED_DIGIT_COUNT)
+            .mapToObj(width -> values.stream().map(value -> value.padNumber(width)).toList()));
   }
 
   /** Formats the {@code values} of the columns whose IDs are below {@code endColumnId}. */

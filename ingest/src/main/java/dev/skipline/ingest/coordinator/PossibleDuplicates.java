@@ -1,5 +1,10 @@
 package dev.skipline.ingest.coordinator;
 
+import static java.util.Objects.requireNonNull;
+import dev.skipline.catalog.state.SourceSummary;
+import com.google.common.math.LongMath;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -58,7 +63,7 @@ final class PossibleDuplicates {
     }
     for (LoadRecord copy : sources.isComplete() ? List.<LoadRecord>of() : sources.copies()) {
       for (FileDigest file : content.files()) {
-        if (isNearDays(file, copy, schema) && !beginsAfter(file, copy, schema)) {
+        if (isNearDays(file, copy, schema) && !beginsAfter(file.extent(), copy, schema)) {
           throw createCopyRefusal(
               file,
               "may be a file of a table that can no longer be compared, and was read by",
@@ -68,9 +73,44 @@ final class PossibleDuplicates {
     }
   }
 
-  /** Lets the files that follow a copy of a table load, even on the day of the copy. */
-  private static boolean beginsAfter(FileDigest file, LoadRecord copy, TableSchema schema) {
+  /** Returns whether {@code load} has rows of the main day of {@code extent}. */
+  static boolean hasMainDay(LoadRecord load, @Nullable RowExtent extent) {
+    return extent == null
+        || load.days().contains(extent.hasTimes() ? extent.mainDay() : Part.NO_DAY);
+  }
+
+  /** Returns whether {@code copy} may hold {@code rows}, given that a source has their load ID. */
+  static boolean mayHoldRows(LoadRecord copy, RowExtent rows, TableSchema schema) {
+    return (hasMainDay(copy, rows) || (rows.hasTimes() && mayBeStray(rows, copy)))
+        && !beginsAfter(rows, copy, schema);
+  }
+
+  /**
+   * Returns whether the times of {@code file} allow it to be in a source of {@code copy}, which may
+   * lack all of its rows.
+   *
+   * @param allowsShift whether another time zone may have moved its times by up to a day
+   */
+  static boolean mayBeInSources(
+      FileDigest file, LoadRecord copy, TableSchema schema, boolean allowsShift) {
     RowExtent extent = file.extent();
+    SourceSummary summary = requireNonNull(copy.findSourceSummary());
+    Long firstTime = summary.firstTime();
+    Long lastTime = summary.lastTime();
+    if (extent == null || !extent.hasTimes() || firstTime == null || lastTime == null) {
+      return true;
+    }
+    long unitMicros = LoadOrigin.getTimeUnitMicros(schema);
+    long shiftMicros = allowsShift ? Timestamps.MICROS_PER_DAY : 0;
+    // A row with a wrong time can put lastTime years after the copy.
+    return (extent.mainDay() <= TimeUnit.MILLISECONDS.toDays(copy.commitTimeMillis())
+            || hasMainDay(copy, extent))
+        && extent.minTime() >= Math.floorDiv(LongMath.saturatedSubtract(firstTime, shiftMicros), unitMicros)
+        && extent.maxTime() <= Math.floorDiv(LongMath.saturatedAdd(lastTime, shiftMicros), unitMicros);
+  }
+
+  /** Lets the files that follow a copy of a table load, even on the day of the copy. */
+  private static boolean beginsAfter(@Nullable RowExtent extent, LoadRecord copy, TableSchema schema) {
     LoadOrigin origin = copy.origin();
     Long lastTime = origin == null ? null : origin.lastTime();
     return extent != null

@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.formats.RowExtent;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -29,16 +31,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a retry or a replacement from bringing back removed rows. It applies to a load that has a
- * known ID, replaces loads or overwrites a range; any other load is a deliberate one. Content that
- * cannot be compared counts as the same.
+ * known ID, replaces loads or overwrites a range; any other load is a deliberate one. The IDs of a
+ * table that was copied are known in the copy. Content that cannot be compared counts as the same.
  *
  * <p>A DELETE after the check changes parts that the commit removes, so the committer checks again.
  */
 final class RevivalCheck {
-  private static final String REMEDY =
-      "to load it anyway, drop that load or DELETE the range, load the content under another load"
-          + " ID without replacing anything, and repeat the DELETE";
-
   private final LoadContent content;
   private final Supplier<FileMatcher> matcher;
 
@@ -50,9 +48,10 @@ final class RevivalCheck {
   /**
    * Throws if {@code commit}, which adds the load, may revive rows in {@code state}.
    *
+   * @param rows those of the load
    * @param replacesLoads whether the client named loads to replace, even if none of them is live
    */
-  void checkCommit(CatalogState state, Commit commit, boolean replacesLoads) {
+  void checkCommit(CatalogState state, Commit commit, RowExtent rows, boolean replacesLoads) {
     Commit.NewLoad load = requireNonNull(commit.load());
     Table table = state.getTable(commit.tableId());
     Map<String, LoadRecord> loads = state.getLoads(commit.tableId());
@@ -64,15 +63,26 @@ final class RevivalCheck {
         return;
       }
       if (original.removed() || !load.matchesDigest(original.digest())) {
-        checkRemovedContent(table.schema(), original);
+        checkRemovedContent(table.schema(), original, load);
       } else {
         content.checkSameColumns(table.schema(), original);
       }
     }
     boolean isReplacement =
         replacesLoads || !commit.removedLoadIds().isEmpty() || commit.overwrite() != null;
-    if (original != null || isReplacement) {
-      checkDeletedRows(state, table, commit, load, isReplacement);
+    // A query may copy the rows of a load under the same ID.
+    List<LoadRecord> copies =
+        original == null && content.sourceTableIds().isEmpty()
+            ? SourceSummaries.findCopiesOfLoad(state, List.copyOf(loads.values()), load.loadId())
+            : List.of();
+    if (original != null || isReplacement || !copies.isEmpty()) {
+      new DeletedRowCheck(content, matcher.get(), state, commit)
+          .checkLoads(isReplacement || !copies.isEmpty());
+    }
+    checkNotCopied(table.schema(), copies, load.loadId(), rows);
+    if (original != null && original.hasDeletedRows()) {
+      // Below that level, the new record would not show that its ID had deleted rows.
+      LoadCommitter.checkUpgraded(state, "reusing the ID of a load with deleted rows");
     }
   }
 
@@ -89,7 +99,12 @@ final class RevivalCheck {
             .max()
             .orElse(0);
     return state.getLoads(tableId).values().stream()
-        .map(load -> load.loadNumber() < lastErasureId ? load.recordErasure(table) : load)
+        .map(load ->
+            load.loadNumber() < lastErasureId
+                ? load.recordErasure(table)
+                : load.rootNumbers().stream().anyMatch(root -> root < lastErasureId)
+                    ? load.recordSupersededErasure()
+                    : load)
         .toList();
   }
 
@@ -97,7 +112,12 @@ final class RevivalCheck {
    * Refuses a late retry of content that was removed or replaced under the ID of {@code original},
    * where its digest differs although the client has sent the same.
    */
-  private void checkRemovedContent(TableSchema schema, LoadRecord original) {
+  private void checkRemovedContent(TableSchema schema, LoadRecord original, Commit.NewLoad load) {
+    LoadedFiles newFiles = load.files();
+    LoadedFiles currentFiles = original.files();
+    if (newFiles != null && currentFiles != null && newFiles.repeatsSupersededQuery(currentFiles)) {
+      throw LoadRecord.createRemovedContentError(original.loadId());
+    }
     boolean mayHaveOtherColumns = schema.lastColumnId() != original.lastColumnId();
     if (original.removed()
         && (content.coverage() == Coverage.ALL_FILES
@@ -142,120 +162,17 @@ final class RevivalCheck {
     };
   }
 
-  private void checkDeletedRows(
-      CatalogState state, Table table, Commit commit, Commit.NewLoad load, boolean isReplacement) {
-    List<LoadRecord> loads = listLoads(state, table);
-    List<LoadRecord> targets =
-        loads.stream().filter(other -> isTarget(other, table.schema(), commit, load)).toList();
-    List<Match> revivals = new ArrayList<>();
-    for (LoadRecord other : isReplacement ? loads : targets) {
-      if (other.hasDeletedRows() || other.supersedesDeletedRows()) {
-        revivals.addAll(matcher.get().findMatches(other));
+  /** Refuses the retry or replacement of a load whose rows one of {@code copies} may hold. */
+  private static void checkNotCopied(
+      TableSchema schema, List<LoadRecord> copies, String loadId, RowExtent rows) {
+    for (LoadRecord copy : copies) {
+      if (PossibleDuplicates.mayHoldRows(copy, rows, schema)) {
+        throw SqlException.of(
+            SqlState.UNIQUE_VIOLATION,
+            "load ID \"%s\" was used in a table that was read by the query of load \"%s\", so this table may have its rows already; to correct them, overwrite their range under a new load ID, and to add rows, use a new load ID",
+            loadId,
+            copy.loadId());
       }
     }
-    revivals.removeIf(match -> !match.mayHaveDeletedRows());
-    List<LoadRecord> unknownLoads =
-        new ArrayList<>(
-            targets.stream().filter(other -> !canCompare(other, commit, load)).toList());
-    // A copy that was dropped or replaced still tells which files have deleted rows.
-    Set<LoadRecord> targetSet = Sets.newIdentityHashSet();
-    targetSet.addAll(targets);
-    List<LoadRecord> comparedLoads =
-        loads.stream()
-            .filter(other ->
-                targetSet.contains(other)
-                    || (isReplacement && other.hasDeletedRows() && overlapsTimes(other, load)))
-            .toList();
-    for (SourceLoads sources : SourceLoads.findSources(state, comparedLoads)) {
-      List<LoadRecord> copies =
-          sources.copies().stream().filter(LoadRecord::hasDeletedRows).toList();
-      for (Match match : sources.findMatches(matcher.get())) {
-        if (match.mayHaveDeletedRows()) {
-          revivals.add(match);
-        } else if (!copies.isEmpty()) {
-          revivals.add(new Match(match.file(), copies.getFirst(), false, false));
-        }
-      }
-      if (!sources.isComplete() && content.files().size() > (content.hasInsertedRows() ? 1 : 0)) {
-        copies.stream().filter(targetSet::contains).forEach(unknownLoads::add);
-      }
-    }
-    Set<FileDigest> presentFiles = revivals.isEmpty() ? Set.of() : collectPresentFiles(targets);
-    for (Match match : revivals) {
-      if (!presentFiles.contains(match.file())) {
-        throw createRefusal(
-            match.load(), "which the content of " + match.file().name() + " would bring back");
-      }
-    }
-    if (!unknownLoads.isEmpty()) {
-      throw createRefusal(
-          unknownLoads.getFirst(),
-          "and the new content cannot be compared with it, since one of them is the result of a"
-              + " query or lacks a digest of each file");
-    }
-  }
-
-  /** A reused staging table is the source of many copies, which only their times tell apart. */
-  private static boolean overlapsTimes(LoadRecord other, Commit.NewLoad load) {
-    return !isEarlier(other.origin(), load.origin()) && !isEarlier(load.origin(), other.origin());
-  }
-
-  private static boolean isEarlier(@Nullable LoadOrigin first, @Nullable LoadOrigin second) {
-    Long lastTime = first == null ? null : first.lastTime();
-    Long firstTime = second == null ? null : second.firstTime();
-    return lastTime != null && firstTime != null && lastTime < firstTime;
-  }
-
-  /** Rows that are present do not return, whatever was deleted from another load of their file. */
-  private Set<FileDigest> collectPresentFiles(List<LoadRecord> targets) {
-    return targets.stream()
-        .filter(target -> !target.removed() && !target.hasDeletedRows())
-        .flatMap(target -> matcher.get().findMatches(target).stream())
-        .filter(match -> !match.isSuperseded())
-        .map(Match::file)
-        .collect(Collectors.toSet());
-  }
-
-  /** Returns whether {@code load} takes the ID of {@code other}, or the place of its rows. */
-  private static boolean isTarget(
-      LoadRecord other, TableSchema schema, Commit commit, Commit.NewLoad load) {
-    RangeOverwrite overwrite = commit.overwrite();
-    return other.loadId().equals(load.loadId())
-        || commit.removedLoadIds().contains(other.loadId())
-        || (overwrite != null
-            && !other.removed()
-            && OverwriteRules.overlapsTimes(schema, other, overwrite.range()));
-  }
-
-  /** Returns whether the lack of a match shows that no deleted row of {@code other} returns. */
-  private boolean canCompare(LoadRecord other, Commit commit, Commit.NewLoad load) {
-    boolean isComparable = content.isComparable(commit.tableId());
-    if (!other.hasDeletedRows()) {
-      return isComparable
-          || !other.supersedesDeletedRows()
-          || !other.loadId().equals(load.loadId());
-    }
-    // A query of the table itself sees no deleted row.
-    if (content.sourceTableIds().equals(List.of(commit.tableId())) && content.files().isEmpty()) {
-      return true;
-    }
-    return isComparable
-        && switch (other.getCoverage()) {
-          case ALL_ROWS -> true;
-          case ALL_FILES -> !content.hasInsertedRows();
-          case PARTIAL -> false;
-        };
-  }
-
-  private static SqlException createRefusal(LoadRecord load, String problem) {
-    return SqlException.of(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "%s rows of load \"%s\", %s; %s",
-        load.countDeletedRows() > 0
-            ? "DELETE has removed " + load.countDeletedRows()
-            : "a DELETE or an erasure may have covered",
-        load.loadId(),
-        problem,
-        REMEDY);
   }
 }

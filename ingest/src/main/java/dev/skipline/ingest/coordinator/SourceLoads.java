@@ -20,10 +20,9 @@ import org.jspecify.annotations.Nullable;
  * through other tables. Such a copy may hold the rows of any of their files.
  *
  * @param copies the loads of those statements, which have read the same tables
- * @param isComplete whether every table is still known, and every one of {@code sources} has an
- *     entry for each file
+ * @param hasAllTables whether every one of those tables is still live or restorable
  */
-record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean isComplete) {
+record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean hasAllTables) {
   /** Groups those of {@code loads} that have read tables. */
   static List<SourceLoads> findSources(CatalogState state, List<LoadRecord> loads) {
     Map<List<Long>, List<LoadRecord>> copiesByTableIds =
@@ -38,27 +37,32 @@ record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean is
     Deque<Long> pendingIds = new ArrayDeque<>(copies.getFirst().listSourceTableIds());
     Set<Long> visitedIds = new HashSet<>(pendingIds);
     List<LoadRecord> sources = new ArrayList<>();
-    boolean isComplete = true;
+    boolean hasAllTables = true;
     while (!pendingIds.isEmpty()) {
       List<LoadRecord> loads = findLoads(state, pendingIds.remove());
       if (loads == null) {
-        isComplete = false;
+        hasAllTables = false;
         continue;
       }
       for (LoadRecord load : loads) {
         // The record of an ID has the version of only its latest load.
         if (load.loadVersion() <= lastVersion || !load.supersededDigests().isEmpty()) {
           sources.add(load);
-          isComplete &= load.getCoverage() != LoadedFiles.Coverage.PARTIAL;
           load.listSourceTableIds().stream().filter(visitedIds::add).forEach(pendingIds::add);
         }
       }
     }
-    return new SourceLoads(copies, sources, isComplete);
+    return new SourceLoads(copies, sources, hasAllTables);
+  }
+
+  /** Returns whether each file of the sources has an entry in {@link #sources}. */
+  boolean isComplete() {
+    return hasAllTables
+        && sources.stream().noneMatch(load -> load.getCoverage() == LoadedFiles.Coverage.PARTIAL);
   }
 
   /** Returns the load records of a live or restorable table, or null if it is gone. */
-  private static @Nullable List<LoadRecord> findLoads(CatalogState state, long tableId) {
+  static @Nullable List<LoadRecord> findLoads(CatalogState state, long tableId) {
     Table table = state.findTable(tableId);
     if (table != null) {
       return RevivalCheck.listLoads(state, table);

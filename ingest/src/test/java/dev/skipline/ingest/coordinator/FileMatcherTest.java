@@ -111,6 +111,6 @@ class FileMatcherTest {
         null,
         null,
         null,
-        null);
+ null, List.of());
   }
 }

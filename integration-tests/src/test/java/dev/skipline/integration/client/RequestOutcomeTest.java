@@ -269,18 +269,25 @@ class RequestOutcomeTest {
     assertThat(cluster.queryRows("SELECT count(*) FROM outcome_rows")).containsExactly("821");
   }
 
-  @Test
-  @ExpectedFailure("V14")
-  void retryOfBatchInSmallPagesDoublesNoRow() throws Exception {
-    for (int attempt = 0; attempt < 2; attempt++) {
-      try (Connection connection = cluster.connect()) {
-        insertBatch(connection, "paged", 50);
-        insertPage(connection, "second page", 50);
-      } catch (SQLException failure) {
-        rethrowUnlessBatchWasRefused(failure);
-      }
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50})
+  void retryOfBatchInSmallPagesDoublesNoRow(int pageSize) throws Exception {
+    String loadId = "paged " + pageSize;
+    try (Connection connection = cluster.connect()) {
+      insertBatch(connection, loadId, pageSize);
+      insertPage(connection, "second page", pageSize);
     }
-    assertThat(cluster.queryRows("SELECT id, note FROM outcome_rows")).doesNotHaveDuplicates();
+    try (Connection connection = cluster.connect()) {
+      insertBatch(connection, loadId, pageSize);
+      for (String page : List.of("second page", "third page")) {
+        assertSqlState(() -> insertPage(connection, page, pageSize), "55000");
+      }
+      executeSql(connection, "RESET skipline.load_id");
+      insertPage(connection, "deliberate", pageSize);
+    }
+    assertThat(cluster.queryRows("SELECT id, note FROM outcome_rows"))
+        .hasSize(3 * pageSize)
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -326,6 +333,30 @@ class RequestOutcomeTest {
                   "BEGIN; SET ROLE admin; SET TRANSACTION READ WRITE; TRUNCATE outcome_rows; COMMIT"))
           .endsWith("C:COMMIT Z:I");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET default_transaction_read_only = off",
+        "SET LOCAL default_transaction_read_only = off",
+        "RESET default_transaction_read_only",
+        "RESET ALL",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE",
+        "SELECT set_config('default_transaction_read_only', 'off', false)",
+        "SET default_transaction_read_only = off; BEGIN"
+      })
+  void defaultAccessModeAppliesFromTheNextRequest(String sql) throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("SET default_transaction_read_only = on");
+      assertThat(client.runQuery(sql + "; INSERT INTO outcome_rows VALUES (1)")).contains("E:25006");
+      client.runQuery("ROLLBACK");
+      assertThat(
+              client.runQuery(
+                  "SET default_transaction_read_only = off; COMMIT; INSERT INTO outcome_rows VALUES (2)"))
+          .doesNotContain("E:");
+    }
+    assertThat(cluster.queryRows("SELECT id FROM outcome_rows")).containsExactly("2");
   }
 
   @ParameterizedTest

@@ -13,6 +13,15 @@ public interface TableLoad extends CopyLoad {
    */
   long appendRows(BatchCursor rows, List<Column> columns, QueryContext context);
 
-  /** Records that the load's rows may be copies of rows of {@code tableIds}. */
-  default void addSourceTables(Set<Long> tableIds) {}
+  /**
+   * Records that the load's rows may be copies of rows of {@code tableIds}, which is not empty.
+   *
+   * @param text the statement that reads them, and its parameters
+   */
+  default void addQuery(Set<Long> tableIds, String text) {}
+
+  /** After the commit, returns whether an earlier one had inserted the same rows under its ID. */
+  default boolean isRetriedInsert() {
+    return false;
+  }
 }

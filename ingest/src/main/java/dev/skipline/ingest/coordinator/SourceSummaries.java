@@ -1,0 +1,203 @@
+package dev.skipline.ingest.coordinator;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.LoadDigests;
+import dev.skipline.catalog.state.LoadOrigin;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.SourceSummary;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and searches the {@link SourceSummary} of a copy. Its keys must never change. */
+final class SourceSummaries {
+  private static final int KEY_LENGTH = 12;
+
+  // The length of each list is proportional to the copy, so that frequent small queries of a large
+  // table do not fill the catalog.
+  private static final int MIN_LIST_LENGTH = 512;
+  private static final int MIN_LIST_LENGTH_OF_FIRST_LOAD = 16 << 10;
+  private static final int MAX_LIST_LENGTH = 512 << 10;
+  private static final int ROWS_PER_CHARACTER = 256;
+
+  private final BoundedList loadKeys;
+  private final BoundedList entries;
+  private final BoundedList deletedEntries;
+  private final LongSummaryStatistics times = new LongSummaryStatistics();
+
+  /** Distinct items of one length, or null once some are unknown or there are too many. */
+  private static final class BoundedList {
+    private final int itemLength;
+    private final long maxItemCount;
+    private @Nullable Set<String> items = new LinkedHashSet<>();
+
+    BoundedList(int itemLength, long maxLength) {
+      this.itemLength = itemLength;
+      maxItemCount = maxLength / itemLength;
+    }
+
+    void addItems(@Nullable String concatenatedItems) {
+      if (items == null || concatenatedItems == null) {
+        items = null;
+        return;
+      }
+      Iterables.addAll(items, splitItems(concatenatedItems, itemLength));
+      if (items.size() > maxItemCount) {
+        items = null;
+      }
+    }
+
+    @Nullable String joinItems() {
+      return items == null ? null : String.join("", items);
+    }
+  }
+
+  private SourceSummaries(long maxListLength) {
+    loadKeys = new BoundedList(KEY_LENGTH, maxListLength);
+    entries = new BoundedList(LoadedFiles.ENTRY_LENGTH, maxListLength);
+    deletedEntries = new BoundedList(LoadedFiles.ENTRY_LENGTH, maxListLength);
+  }
+
+  /** Returns the summary for a load of {@code rowCount} rows into the table {@code tableId}. */
+  static SourceSummary summarizeSources(
+      CatalogState state,
+      long tableId,
+      List<Long> sourceTableIds,
+      @Nullable LoadOrigin origin,
+      long rowCount) {
+    long minLength =
+        state.getLoads(tableId).isEmpty() ? MIN_LIST_LENGTH_OF_FIRST_LOAD : MIN_LIST_LENGTH;
+    SourceSummaries summary =
+        new SourceSummaries(Math.min(MAX_LIST_LENGTH, minLength + rowCount / ROWS_PER_CHARACTER));
+    summary.addTimes(origin);
+    for (long sourceId : sourceTableIds) {
+      List<LoadRecord> loads = SourceLoads.findLoads(state, sourceId);
+      if (loads == null) {
+        return SourceSummary.UNKNOWN;
+      }
+      loads.forEach(load -> summary.addLoad(load, sourceId == tableId));
+    }
+    boolean hasTimes = summary.times.getCount() > 0;
+    return new SourceSummary(
+        summary.loadKeys.joinItems(),
+        summary.entries.joinItems(),
+        summary.deletedEntries.joinItems(),
+        hasTimes ? summary.times.getMin() : null,
+        hasTimes ? summary.times.getMax() : null);
+  }
+
+  /**
+   * @param isInSameTable whether the copy's table has {@code load}, which then shows its own
+   *     deleted rows
+   */
+  private void addLoad(LoadRecord load, boolean isInSameTable) {
+    LoadedFiles files = requireNonNullElse(load.files(), LoadedFiles.of(List.of()));
+    String ownEntries = load.getCoverage() == LoadedFiles.Coverage.PARTIAL ? null : files.entries();
+    listNames(load).forEach(name -> loadKeys.addItems(computeKey(name)));
+    entries.addItems(ownEntries);
+    entries.addItems(files.supersededEntries());
+    addTimes(load.origin());
+    SourceSummary sources = load.findSourceSummary();
+    if (sources != null) {
+      loadKeys.addItems(sources.loadKeys());
+      entries.addItems(sources.entries());
+      addTimes(sources.firstTime(), sources.lastTime());
+    }
+    if (isInSameTable) {
+      return;
+    }
+    if (load.hasDeletedRows()) {
+      deletedEntries.addItems(ownEntries);
+    }
+    if (load.supersedesDeletedRows()) {
+      deletedEntries.addItems(files.supersededEntries());
+    }
+    if (sources != null) {
+      deletedEntries.addItems(load.hasDeletedRows() ? sources.entries() : sources.deletedEntries());
+    }
+  }
+
+  private void addTimes(@Nullable LoadOrigin origin) {
+    if (origin != null) {
+      addTimes(origin.firstTime(), origin.lastTime());
+    }
+  }
+
+  private void addTimes(@Nullable Long firstTime, @Nullable Long lastTime) {
+    Stream.of(firstTime, lastTime).filter(Objects::nonNull).forEach(times::accept);
+  }
+
+  /** Returns those of {@code loads} that hold rows of a table with the load {@code loadId}. */
+  static List<LoadRecord> findCopiesOfLoad(
+      CatalogState state, List<LoadRecord> loads, String loadId) {
+    return findCopies(state, loads, formatLoadName(loadId));
+  }
+
+  /** Like {@link #findCopiesOfLoad}, for the overwrite with {@code digest}. */
+  static List<LoadRecord> findCopiesOfOverwrite(
+      CatalogState state, List<LoadRecord> loads, String digest) {
+    return findCopies(state, loads, formatOverwriteName(digest));
+  }
+
+  private static List<LoadRecord> findCopies(
+      CatalogState state, List<LoadRecord> loads, String name) {
+    String key = computeKey(name);
+    List<LoadRecord> copies = new ArrayList<>();
+    List<LoadRecord> unlistedCopies = new ArrayList<>();
+    for (LoadRecord load : loads) {
+      SourceSummary summary = load.findSourceSummary();
+      if (summary == null || load.removed() || load.rowCount() == 0) {
+        continue;
+      }
+      if (summary.loadKeys() == null) {
+        unlistedCopies.add(load);
+      } else if (hasKey(summary, key)) {
+        copies.add(load);
+      }
+    }
+    for (SourceLoads sources : SourceLoads.findSources(state, unlistedCopies)) {
+      if (sources.sources().stream()
+          .anyMatch(load -> listNames(load).contains(name) || hasKey(load.findSourceSummary(), key))) {
+        copies.addAll(sources.copies());
+      }
+    }
+    return copies;
+  }
+
+  private static boolean hasKey(@Nullable SourceSummary summary, String key) {
+    String keys = summary == null ? null : summary.loadKeys();
+    return keys != null && Iterables.contains(splitItems(keys, KEY_LENGTH), key);
+  }
+
+  private static Iterable<String> splitItems(String concatenatedItems, int itemLength) {
+    return Splitter.fixedLength(itemLength).omitEmptyStrings().split(concatenatedItems);
+  }
+
+  private static List<String> listNames(LoadRecord load) {
+    return load.getOverwrites().applied().isEmpty()
+        ? List.of(formatLoadName(load.loadId()))
+        : List.of(formatLoadName(load.loadId()), formatOverwriteName(load.digest()));
+  }
+
+  private static String formatLoadName(String loadId) {
+    return "load " + loadId;
+  }
+
+  private static String formatOverwriteName(String digest) {
+    return "overwrite " + LoadDigests.computeContentDigest(digest);
+  }
+
+  private static String computeKey(String name) {
+    return DigestingStream.hashStrings(List.of(name)).substring(0, KEY_LENGTH);
+  }
+}
