@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.catalog.state.LoadExpiry;
 import com.google.common.base.Ascii;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.NodeMetrics;
@@ -352,6 +353,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
     return state.tables().values().stream()
         .flatMap(table ->
             state.getLoads(table.schema().id()).values().stream()
+                .filter(load -> !load.loadId().equals(LoadExpiry.RANGE_LOAD_ID))
                 .map(load -> new LoadRow(table, load)));
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.integration;
 
+import java.time.LocalDate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.catalog.CatalogClient;
@@ -94,6 +95,19 @@ final class CompatibilityCommands {
           schema + "/refusal",
           new CatalogCommand.RefuseRequest(SqlState.PROGRAM_LIMIT_EXCEEDED, "archived refusal"));
       assertCommands(readState(catalog), schema);
+    }
+  }
+
+  /** Submits what the leader does at the limit on load records. */
+  static void expireLoadRecords(TestCluster cluster, String table, LocalDate lastDay)
+      throws Exception {
+    long tableId = Long.parseLong(cluster.queryRows("SELECT table_id('" + table + "')").getFirst());
+    CatalogAccess access = cluster.getLocalCluster().getCatalogAccess();
+    try (RpcClient rpc = new RpcClient(access.readClusterSecret());
+        CatalogClient catalog = new CatalogClient(rpc, access.listMembers())) {
+      catalog.submitCommand(
+          new CatalogCommand.ChangeSchema(
+              new SchemaChange.ExpireLoadRecords(tableId, (int) lastDay.toEpochDay())));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.integration;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.cli.admin.BackupCommand;
@@ -29,7 +30,7 @@ final class CompatibilityLoadRecords {
   /** The caller must wait until the erasure is complete. */
   static void writeTables(TestCluster cluster, String schema) throws Exception {
     cluster.executeSql("CREATE SCHEMA " + schema);
-    for (String table : List.of("replaced", "erased", "source", "copied")) {
+    for (String table : List.of("replaced", "erased", "source", "copied", "dropped", "refreshed")) {
       cluster.executeSql("CREATE TABLE %s.%s (id integer)".formatted(schema, table));
     }
 
@@ -52,6 +53,37 @@ final class CompatibilityLoadRecords {
             .formatted(schema));
 
     writeIncompleteLoad(cluster, schema + ".resent");
+    writeCopyOfPurgedTable(cluster, schema);
+    writeExpiredRecord(cluster, schema + ".forgotten");
+
+    refreshTable(cluster, schema);
+    runLoad(cluster, schema + ".refreshed", "2\n", "--load-id=a", "--replace=a").assertSuccess();
+  }
+
+  private static void writeCopyOfPurgedTable(TestCluster cluster, String schema) throws Exception {
+    runLoad(cluster, schema + ".dropped", "1\n2\n", "--load-id=a").assertSuccess();
+    runLoad(cluster, schema + ".dropped", "3\n", "--load-id=b").assertSuccess();
+    cluster.executeSql("DELETE FROM %s.dropped WHERE id = 1".formatted(schema));
+    cluster.executeSql(
+        "CREATE TABLE %1$s.swapped AS TABLE %1$s.dropped; DROP TABLE %1$s.dropped".formatted(schema));
+    String query =
+        "SELECT removal_id FROM system.removals WHERE table_name = '%s.dropped' AND cause = 'drop_table'";
+    cluster.executeSql("PURGE REMOVAL " + cluster.queryRows(query.formatted(schema)).getFirst());
+  }
+
+  private static void writeExpiredRecord(TestCluster cluster, String table) throws Exception {
+    cluster.executeSql("CREATE TABLE %s (day date) WITH (time_column = 'day')".formatted(table));
+    runLoad(cluster, table, "2020-01-01\n", "--load-id=a").assertSuccess();
+    CompatibilityCommands.expireLoadRecords(cluster, table, FIRST_RETAINED_DAY);
+  }
+
+  private static void refreshTable(TestCluster cluster, String schema) throws Exception {
+    cluster.executeSql(
+        """
+        SET skipline.distribution = always; SET skipline.load_id = 'a'; SET skipline.replace_load_id = 'a';
+        INSERT INTO %1$s.refreshed SELECT * FROM %1$s.swapped
+        """
+            .formatted(schema));
   }
 
   /** Restores a deleted row into an expired day, and renames a column. */
@@ -89,14 +121,29 @@ final class CompatibilityLoadRecords {
       runLoad(cluster, schema + ".copied", "2\n").assertSuccess();
       assertThat(cluster.queryRows("TABLE " + schema + ".copied ORDER BY id"))
           .containsExactly("1", "2");
+
+      assertSourcesAreKnown(cluster, schema + ".swapped");
+      assertThat(runLoad(cluster, schema + ".forgotten", "2020-01-01\n", "--load-id=b").errors())
+          .contains("records have expired", "55000");
+      assertThatThrownBy(() -> refreshTable(cluster, schema))
+          .hasMessageContaining("was removed or replaced");
     }
+  }
+
+  /** Depends on {@code LoadedFiles.sourceSummary}. */
+  private static void assertSourcesAreKnown(TestCluster cluster, String table) throws Exception {
+    assertThat(runLoad(cluster, table, "1\n2\n", "--load-id=c", "--replace=c").errors())
+        .contains("would bring back", "55000");
+    assertThat(runLoad(cluster, table, "3\n", "--load-id=b").errors())
+        .contains("was used in a table", "23505");
+    assertThat(cluster.queryRows("TABLE " + table)).containsExactlyInAnyOrder("2", "3");
   }
 
   /** Restores tables from the archive's backup. */
   static void assertBackupHasLoadRecords(TestCluster cluster) throws Exception {
     Path directory = cluster.getLocalCluster().getDirectory();
     String schema = SCHEMAS.getLast();
-    for (String table : List.of(schema + ".replaced", schema + ".resent")) {
+    for (String table : List.of(schema + ".replaced", schema + ".resent", schema + ".swapped")) {
       CommandResult.runInProcess(
               new BackupCommand(),
               "restore",
@@ -108,6 +155,7 @@ final class CompatibilityLoadRecords {
     }
     assertSupersededDeletionIsKnown(cluster, schema + ".replaced_restored");
     assertMappingIsKnown(cluster, schema + ".resent_restored");
+    assertSourcesAreKnown(cluster, schema + ".swapped_restored");
   }
 
   /** Depends on {@code OverwriteHistory.supersedesDeletedRows}. */

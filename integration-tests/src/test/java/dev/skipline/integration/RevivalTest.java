@@ -542,6 +542,47 @@ class RevivalTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void resendRevivesNoRowAfterItsLoadRecordHasExpired(Route route) throws Exception {
+    String table = createTable();
+    Request forgotten = Request.of(route, List.of(FIRST), "a");
+    // Its rows of the future keep its record, whose times overlap every later overwrite.
+    Input future = new Input(60, TODAY.plusDays(1000), "future");
+    Request reduced = Request.of(route == Route.QUERY ? Route.COPY : route, List.of(OTHER.getFirst(), future), "b");
+    assertThat(List.of(sendLoad(table, forgotten), sendLoad(table, reduced))).containsOnly(SUCCESS);
+    expireOldDay(table);
+    cluster.executeSql("DELETE FROM " + table + " WHERE id IN (7, 27, 67) WITH PURGE");
+    CompatibilityCommands.expireLoadRecords(cluster, table, OLD_DAY);
+    String condition = " WHERE table_name = '" + table + "'";
+    assertThat(cluster.queryRows("SELECT load_id FROM system.loads" + condition)).containsExactly("b");
+    assertThat(cluster.queryRows("SELECT 1 FROM system.load_files" + condition)).isEmpty();
+
+    Scenario scenario = new Scenario(table, route, List.of(Step.EXPIRE, Step.ERASE), "");
+    SoftAssertions softly = new SoftAssertions();
+    List<String> rows = listRows(table);
+    for (Request request :
+        List.of(
+            forgotten,
+            reduced,
+            new Request(route, List.of(FIRST), "a", "a", false),
+            new Request(route, List.of(future), "c", "b", false),
+            new Request(Route.COPY, List.of(FIRST, SECOND, OTHER.getLast()), null, null, true),
+            Request.of(Route.COMMAND, List.of(FIRST, SECOND, OTHER.getLast()), null),
+            Request.of(Route.COMMAND, List.of(future), null))) {
+      if (request.route != Route.QUERY || !request.inputs.contains(future)) {
+        checkLoad(scenario, request, rows, softly, "55000", "23505");
+      }
+    }
+    softly.assertAll();
+
+    // Later loads may have late rows of those days.
+    assertThat(sendLoad(table, Request.of(route, List.of(OTHER.getFirst(), SECOND, OTHER.getLast()), "c")))
+        .isEqualTo(SUCCESS);
+    overwriteDay(table, CORRECTED).assertSuccess();
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), null))).isEqualTo(SUCCESS);
+  }
+
   private CommandResult overwriteDay(String table, Input input) throws IOException {
     return runCommand(
         table,

@@ -1,5 +1,9 @@
 package dev.skipline.catalog.maintenance;
 
+import dev.skipline.catalog.state.LoadRecord;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import static java.util.Objects.requireNonNull;
 import dev.skipline.catalog.DefinitionLimits;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
@@ -38,6 +42,8 @@ final class CommandAdmission {
   /** Held from the trial of a schema change to its commit, so that the next trial sees it. */
   private final Lock definitionLock = new ReentrantLock(true);
 
+  private final Lock expiryLock = new ReentrantLock();
+
   /** {@code commitToLog} takes a request ID, and returns once the command is applied. */
   CommandAdmission(
       Supplier<CatalogState> getState,
@@ -56,7 +62,7 @@ final class CommandAdmission {
     List<SchemaChange> changes = new ArrayList<>();
     List<Commit> commits = new ArrayList<>();
     collectSteps(command, changes, commits);
-    if (changes.isEmpty()) {
+    if (changes.isEmpty() && !needsExactExpiry(getState.get(), commits)) {
       return commitIfAdmitted(requestId, command, changes, commits);
     }
     definitionLock.lockInterruptibly();
@@ -75,8 +81,14 @@ final class CommandAdmission {
       if (earlierResult != null) {
         return earlierResult;
       }
+      boolean fits = reservation.fitsState(state) || expireLoadRecords(reservation);
       try {
-        reservation.checkFits(state);
+        if (!fits) {
+          throw loadRecords.createLimitError();
+        }
+        if (needsExactExpiry(state, commits)) {
+          checkExactExpiry(state, requestId, command);
+        }
         commits.forEach(commit -> loadRecords.checkDeletion(state, commit));
         if (!changes.isEmpty() || commits.size() > MAX_UNTRIED_COMMIT_COUNT) {
           CatalogEntry entry = new CatalogEntry(requestId, System.currentTimeMillis(), command);
@@ -88,6 +100,45 @@ final class CommandAdmission {
       }
       return commitToLog.apply(requestId, command);
     }
+  }
+
+  /** Returns whether {@code reservation} fits once the records of expired loads have made room. */
+  private boolean expireLoadRecords(LoadRecordLimits.Reservation reservation) {
+    expiryLock.lock();
+    try {
+      long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
+      for (CatalogState state = getState.get(); !reservation.fitsState(state); state = getState.get()) {
+        SchemaChange expiry =
+            state.featureLevel() < LoadRecord.FEATURE_LEVEL ? null : reservation.planExpiry(state, today);
+        if (expiry == null
+            || commitToLog
+                    .apply(UUID.randomUUID().toString(), new CatalogCommand.ChangeSchema(expiry))
+                    .errorState()
+                != null) {
+          return false;
+        }
+      }
+      return true;
+    } finally {
+      expiryLock.unlock();
+    }
+  }
+
+  /** Below that level, members accept the removal of the first day that retention keeps. */
+  private static boolean needsExactExpiry(CatalogState state, List<Commit> commits) {
+    return state.featureLevel() < LoadRecord.FEATURE_LEVEL
+        && commits.stream().anyMatch(Commit::retention);
+  }
+
+  /** Throws if the finalized cluster would reject {@code command}. */
+  private static void checkExactExpiry(CatalogState state, String requestId, CatalogCommand command) {
+    long timeMillis = System.currentTimeMillis();
+    CatalogCommand upgrade = new CatalogCommand.RaiseFeatureLevel(LoadRecord.FEATURE_LEVEL);
+    CatalogState next =
+        state
+            .applyEntry(new CatalogEntry(UUID.randomUUID().toString(), timeMillis, upgrade))
+            .applyEntry(new CatalogEntry(requestId, timeMillis, command));
+    var _ = requireNonNull(next.findResult(requestId)).getValueOrThrow();
   }
 
   /** The logged refusal keeps a delayed copy of the request from committing after it. */

@@ -1,5 +1,11 @@
 package dev.skipline.catalog.maintenance;
 
+import java.util.Comparator;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.catalog.state.Table;
+import dev.skipline.catalog.state.LoadExpiry;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -20,12 +26,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the records of loads. The catalog keeps them as long as their table, since it could not
- * recognize the retry of a load that it had forgotten. Thread-safe.
+ * Bounds the records of loads. They identify retries, so the catalog discards only those of expired
+ * loads, and only at a limit. Thread-safe.
  */
 final class LoadRecordLimits {
   /** With the definitions and the parts, a snapshot must fit a message of 1 GiB. */
   private static final long MAX_TOTAL_BYTES = 640 << 20;
+
+  /** An expiry frees this fraction of a table's limit beyond what one request needs. */
+  private static final int EXPIRY_DIVISOR = 16;
 
   // Estimates of encoded sizes.
   private static final int RECORD_BYTES = 320;
@@ -61,27 +70,36 @@ final class LoadRecordLimits {
   final class Reservation implements AutoCloseable {
     private final Map<Long, Long> bytesByTable = new HashMap<>();
 
-    /** Throws PROGRAM_LIMIT_EXCEEDED unless they fit {@code state}, which is read after them. */
-    void checkFits(CatalogState state) {
+    /** Returns whether they fit {@code state}, which is read after them. */
+    boolean fitsState(CatalogState state) {
       if (bytesByTable.isEmpty()) {
-        return;
+        return true;
       }
-      Map<Long, Long> sizes = new HashMap<>(reservedBytes.asMap());
-      state
-          .loads()
-          .forEach(
-              (tableId, loads) -> sizes.merge(tableId, tableSizes.getUnchecked(loads), Long::sum));
-      for (Removal removal : state.retained().removals().values()) {
-        sizes.merge(removal.schema().id(), removalSizes.getUnchecked(removal.loads()), Long::sum);
+      Map<Long, Long> sizes = computeTableSizes(state);
+      return bytesByTable.keySet().stream().allMatch(id -> sizes.getOrDefault(id, 0L) <= maxTableBytes)
+          && sumSizes(sizes) <= maxTotalBytes;
+    }
+
+    /** Returns a change that makes room for them, or null if no load has expired {@code today}. */
+    SchemaChange.@Nullable ExpireLoadRecords planExpiry(CatalogState state, long today) {
+      Map<Long, Long> sizes = computeTableSizes(state);
+      long totalExcess = sumSizes(sizes) - maxTotalBytes;
+      for (long tableId : sizes.keySet().stream().sorted(Comparator.comparingLong(id -> -sizes.getOrDefault(id, 0L))).toList()) {
+        Table table = state.findTable(tableId);
+        long excess = Math.max(totalExcess, sizes.getOrDefault(tableId, 0L) - maxTableBytes);
+        if (table != null && table.schema().retentionDays() > 0 && excess > 0) {
+          Integer lastDay =
+              chooseLastDay(
+                  state,
+                  table,
+                  today - table.schema().retentionDays(),
+                  excess + maxTableBytes / EXPIRY_DIVISOR);
+          if (lastDay != null) {
+            return new SchemaChange.ExpireLoadRecords(tableId, lastDay);
+          }
+        }
       }
-      if (bytesByTable.keySet().stream().anyMatch(id -> sizes.getOrDefault(id, 0L) > maxTableBytes)
-          || sizes.values().stream().mapToLong(Long::longValue).sum() > maxTotalBytes) {
-        throw SqlException.of(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "the catalog's records of loads and their files may take %d MiB for one table and %d MiB for all; purge removals, drop a table, or give the catalog members a larger heap",
-            maxTableBytes >> 20,
-            maxTotalBytes >> 20);
-      }
+      return null;
     }
 
     @Override
@@ -91,6 +109,60 @@ final class LoadRecordLimits {
         reservedBytes.removeAllZeros();
       }
     }
+  }
+
+  SqlException createLimitError() {
+    return SqlException.of(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "the catalog's records of loads and their files may take %d MiB for one table and %d MiB for all; purge removals, lower retention_days, drop a table, or give the catalog members a larger heap",
+        maxTableBytes >> 20,
+        maxTotalBytes >> 20);
+  }
+
+  /** Returns the bytes of the stored and the reserved records by table ID. */
+  private Map<Long, Long> computeTableSizes(CatalogState state) {
+    Map<Long, Long> sizes = new HashMap<>(reservedBytes.asMap());
+    state
+        .loads()
+        .forEach((tableId, loads) -> sizes.merge(tableId, tableSizes.getUnchecked(loads), Long::sum));
+    for (Removal removal : state.retained().removals().values()) {
+      sizes.merge(removal.schema().id(), removalSizes.getUnchecked(removal.loads()), Long::sum);
+    }
+    return sizes;
+  }
+
+  private static long sumSizes(Map<Long, Long> sizes) {
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /**
+   * Returns the first day before {@code firstKeptDay} whose expiry frees {@code byteCount}, or else
+   * the last that frees anything; null if none does.
+   */
+  private static @Nullable Integer chooseLastDay(
+      CatalogState state, Table table, long firstKeptDay, long byteCount) {
+    LoadExpiry expiry = new LoadExpiry(state, table);
+    Map<Integer, Long> freedBytesByDay = new TreeMap<>();
+    for (LoadRecord load : state.getLoads(table.schema().id()).values()) {
+      OptionalInt day = LoadExpiry.findExpiryDay(load);
+      if (day.isPresent() && day.getAsInt() < firstKeptDay) {
+        LoadRecord reduced = expiry.reduceRecord(load, day.getAsInt());
+        long freedBytes =
+            estimateBytes(List.of(load)) - (reduced == null ? 0 : estimateBytes(List.of(reduced)));
+        if (freedBytes > 0) {
+          freedBytesByDay.merge(day.getAsInt(), freedBytes, Long::sum);
+        }
+      }
+    }
+    Integer lastDay = null;
+    long totalBytes = 0;
+    for (Map.Entry<Integer, Long> day : freedBytesByDay.entrySet()) {
+      if (totalBytes < byteCount) {
+        lastDay = day.getKey();
+        totalBytes += day.getValue();
+      }
+    }
+    return lastDay;
   }
 
   Reservation reserveRecords(List<Commit> commits) {
@@ -160,6 +232,6 @@ final class LoadRecordLimits {
         + loadId.length()
         + digest.length()
         + (origin == null ? 0 : origin.packedFileNames().length())
-        + (files == null ? 0 : files.entries().length() + files.supersededEntries().length());
+        + (files == null ? 0 : files.countCharacters());
   }
 }

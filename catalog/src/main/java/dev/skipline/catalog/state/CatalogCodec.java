@@ -97,6 +97,7 @@ public final class CatalogCodec {
           Map.entry(SchemaChange.AlterProfile.class, "alter_profile"),
           Map.entry(SchemaChange.ChangeAll.class, "change_all"),
           Map.entry(SchemaChange.RestoreTable.class, "restore_table"),
+          Map.entry(SchemaChange.ExpireLoadRecords.class, "expire_load_records"),
           Map.entry(SchemaChange.PurgeRemoval.class, "purge_removal"),
           Map.entry(SchemaChange.SetGracePeriod.class, "set_grace_period"),
           Map.entry(SchemaChange.SetLearning.class, "set_learning"),

@@ -76,7 +76,11 @@ public record LoadOrigin(
 
   /** Returns the first of the names, in order. */
   public List<String> listFileNames() {
-    return fileCount == 0 ? List.of() : unpackNames(packedFileNames);
+    return fileCount == 0 || packedFileNames.isEmpty() ? List.of() : unpackNames(packedFileNames);
+  }
+
+  LoadOrigin discardFileNames() {
+    return new LoadOrigin(userName, firstTime, lastTime, fileCount, "");
   }
 
   private static List<String> unpackNames(String packedNames) {

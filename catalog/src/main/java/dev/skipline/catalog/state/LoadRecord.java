@@ -264,6 +264,21 @@ public record LoadRecord(
         history.equals(OverwriteHistory.EMPTY) ? null : history);
   }
 
+  /** Returns this record without the entries and names of its files. */
+  LoadRecord discardFiles() {
+    return new LoadRecord(
+        loadId, loadNumber, digest, loadVersion, rowCount, byteCount, commitTimeMillis, days, removed,
+        lastColumnId, supersededDigests, incomplete, fileDigest,
+        origin == null ? null : origin.discardFileNames(),
+        restoreVersion, legacyDigest, rootNumbers, expiredStrayDays,
+        LoadedFiles.of(List.of(), LoadedFiles.Coverage.EXPIRED, List.of(), files == null ? null : files.mappingDigest()),
+        overwrites);
+  }
+
+  public boolean hasExpiredFiles() {
+    return getCoverage() == LoadedFiles.Coverage.EXPIRED;
+  }
+
   List<Long> listRoots() {
     return rootNumbers.isEmpty() ? List.of(loadNumber) : rootNumbers;
   }

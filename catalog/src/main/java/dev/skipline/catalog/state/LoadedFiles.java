@@ -44,7 +44,10 @@ public record LoadedFiles(
     @Tag(2)
     ALL_FILES,
     @Tag(3)
-    PARTIAL
+    PARTIAL,
+    /** {@link LoadExpiry} has discarded the entries. */
+    @Tag(4)
+    EXPIRED
   }
 
   /** The feature level from which commits may have this record. */
@@ -93,6 +96,13 @@ public record LoadedFiles(
             mappingDigest,
             sourceSummary,
             queryEntry);
+  }
+
+  /** Returns the length of its lists of entries and keys. */
+  public long countCharacters() {
+    return (long) entries.length()
+        + supersededEntries.length()
+        + (sourceSummary == null ? 0 : sourceSummary.countCharacters());
   }
 
   int countEntries() {

@@ -107,6 +107,7 @@ public final class NameCollector {
           SchemaChange.DropWorkloadGroup _,
           SchemaChange.ExtendLearnedProjection _,
           SchemaChange.PurgeRemoval _,
+          SchemaChange.ExpireLoadRecords _,
           SchemaChange.RestoreColumn _,
           SchemaChange.RestoreTable _,
           SchemaChange.RevokeToken _,

@@ -92,6 +92,7 @@ final class SchemaEditor {
           new LearningEditor(editor).extendProjection(extend);
       case SchemaChange.DropLearnedProjection drop ->
           new LearningEditor(editor).dropProjection(drop);
+      case SchemaChange.ExpireLoadRecords expire -> LoadExpiry.applyChange(editor, expire);
       case SchemaChange.PurgeRemoval purge -> PurgeRemovalEditor.applyChange(editor, purge);
       case SchemaChange.RestoreTable restore -> RestoreTableEditor.applyChange(editor, restore);
       case SchemaChange.SetGracePeriod set -> SetGracePeriodEditor.applyChange(editor, set);

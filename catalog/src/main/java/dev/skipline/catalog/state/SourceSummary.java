@@ -20,7 +20,7 @@ public record SourceSummary(
     @Nullable Long lastTime) {
   public static final SourceSummary UNKNOWN = new SourceSummary(null, null, null, null, null);
 
-  public long countCharacters() {
+  long countCharacters() {
     return getLength(loadKeys) + getLength(entries) + getLength(deletedEntries);
   }
 

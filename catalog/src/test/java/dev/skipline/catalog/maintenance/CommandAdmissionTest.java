@@ -1,5 +1,15 @@
 package dev.skipline.catalog.maintenance;
 
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Part;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.catalog.state.Table;
+import dev.skipline.catalog.state.LoadExpiry;
+import dev.skipline.catalog.state.LoadRecord;
+import java.time.ZoneOffset;
+import java.time.LocalDate;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.catalog.TestCatalog;
@@ -138,6 +148,75 @@ class CommandAdmissionTest {
     commitLoad("towers", "last").getValueOrThrow();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tableWithRetentionOutlivesTheLimitOnRecords(boolean keepsFutureRows) throws Exception {
+    long tableId = state.tables().get("calls").schema().id();
+    changeSchema(new SchemaChange.SetRetention(tableId, 10)).getValueOrThrow();
+    changeSchema(new SchemaChange.SetGracePeriod(0)).getValueOrThrow();
+    int today = getToday();
+    for (int day = today - 100; day < today - 20; day++) {
+      Commit load = keepsFutureRows ? createLoad(day, today + 1000) : createLoad(day);
+      submitCommand(load).getValueOrThrow();
+      submitCommand(createExpiry(day)).getValueOrThrow();
+    }
+    Map<String, LoadRecord> loads = state.getLoads(tableId);
+    assertThat(loads.values()).filteredOn(load -> !load.hasExpiredFiles()).hasSizeBetween(6, 7);
+    assertThat(loads).hasSizeBetween(keepsFutureRows ? 81 : 7, keepsFutureRows ? 81 : 8);
+    assertThat(List.of(101, 100, 30, 21))
+        .map(age -> LoadExpiry.isExpiredDay(loads, today - age))
+        .containsExactly(false, true, true, false);
+
+    // Other tables take the room of expired loads, but the loads of kept days stay.
+    for (int index = 0; index < 7; index++) {
+      commitLoad("towers", "load_" + index).getValueOrThrow();
+    }
+    submitCommand(createLoad(today - 10)).getValueOrThrow();
+    submitCommand(createLoad(today - 9)).getValueOrThrow();
+    submitCommand(createLoad(today - 8)).getValueOrThrow();
+    assertThat(submitCommand(createLoad(today)).errorState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void expiryKeepsTheFirstDayOfARaisedRetention(int featureLevel) throws Exception {
+    state = createState(featureLevel);
+    long tableId = state.tables().get("calls").schema().id();
+    int today = getToday();
+    submitCommand(createLoad(today - 4)).getValueOrThrow();
+    changeSchema(new SchemaChange.SetRetention(tableId, 4)).getValueOrThrow();
+    SqlState errorState = submitCommand(createExpiry(today - 4)).errorState();
+    assumeTrue(getToday() == today, "midnight has passed");
+    assertThat(errorState).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    changeSchema(new SchemaChange.SetRetention(tableId, 3)).getValueOrThrow();
+    submitCommand(createExpiry(today - 4)).getValueOrThrow();
+  }
+
+  private static int getToday() {
+    return (int) LocalDate.now(ZoneOffset.UTC).toEpochDay();
+  }
+
+  /** Returns a load of the table calls with 100 KiB of file entries, and a row on each day. */
+  private Commit createLoad(int... days) throws InterruptedException {
+    long writeId = createCommit("calls").writeId();
+    List<Part> parts = new ArrayList<>();
+    for (int day : days) {
+      StoredFile manifest = new StoredFile(new FileId(writeId, parts.size()), 1, 0, List.of(1, 2, 3));
+      parts.add(TestCatalog.createPart(Projection.BASE_ID, day, 1, List.of(writeId), List.of(manifest)));
+    }
+    String loadId = "day_" + days[0];
+    return Commit.of(writeId, state.tables().get("calls").schema(), List.of(), parts)
+        .withLoad(TestCatalog.createLoad(loadId, loadId, 3200));
+  }
+
+  private Commit createExpiry(int day) throws InterruptedException {
+    long writeId = createCommit("calls").writeId();
+    Table table = state.tables().get("calls");
+    return Commit.of(writeId, table.schema(), table.getParts(Projection.BASE_ID).getDayParts(day), List.of())
+        .withRetention();
+  }
+
   /** Commits a load with 100 KiB of file entries. */
   private CommandResult commitLoad(String tableName, String loadId) throws InterruptedException {
     return submitCommand(
@@ -175,7 +254,7 @@ class CommandAdmissionTest {
 
   private synchronized CommandResult commitToLog(String requestId, CatalogCommand command) {
     loggedCommands.add(command);
-    state = state.applyEntry(new CatalogEntry(requestId, 0, command));
+    state = state.applyEntry(new CatalogEntry(requestId, System.currentTimeMillis(), command));
     return state.findResult(requestId);
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.schema.TableSchema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,20 @@ class BackupStateTest {
     assertThat(table.learnedProjections())
         .extracting(learned -> learned.projection().name() + " " + learned.mode())
         .containsExactly("learned_70 PINNED", "learned_71 BANNED");
+  }
+
+  /** In another cluster, the ID of a source table can be that of any table. */
+  @Test
+  void restoredCopyNamesNoOtherTableAsItsSource() {
+    TableSchema schema = catalog.getTable().schema();
+    LoadedFiles files =
+        LoadedFiles.of(List.of(), LoadedFiles.Coverage.ALL_FILES, List.of(schema.id(), 50L), null);
+    catalog.submitCommand(
+        Commit.of(catalog.beginWrite(), schema, List.of(), List.of())
+            .withLoad(TestCatalog.createLoad("copy", "other", 0).withDuplicateCheck(null, files, null)));
+    CatalogState restored =
+        BackupState.extractTable(catalog.getState(), catalog.getTable(), null, 60, 70);
+    assertThat(restored.getLoads(60).get("copy").listSourceTableIds()).containsExactly(60L, -1L);
   }
 
   @Test

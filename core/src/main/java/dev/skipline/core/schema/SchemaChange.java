@@ -48,6 +48,10 @@ public sealed interface SchemaChange {
   @Tag(5)
   record PurgeRemoval(long removalId) implements SchemaChange {}
 
+  /** Discards the records of the loads that expire by {@code lastDay}. It needs feature level 6. */
+  @Tag(101)
+  record ExpireLoadRecords(long tableId, int lastDay) implements SchemaChange {}
+
   /** Sets the grace period of later removals. */
   @Tag(6)
   record SetGracePeriod(long gracePeriodMillis) implements SchemaChange {}

@@ -75,7 +75,7 @@ final class DeletedRowCheck {
             .filter(Match::mayHaveDeletedRows)
             .forEach(match -> checkPresent(match.file(), other));
       }
-      if (targets.contains(other) ? !canCompare(other) : mayOverwriteWithRemovedLoad(other)) {
+      if (targets.contains(other) ? !canCompare(other) : mayOverwriteWithFileOf(other)) {
         unknownLoads.add(other);
       }
     }
@@ -147,12 +147,11 @@ final class DeletedRowCheck {
                     && PossibleDuplicates.mayBeInSources(file, copy, schema, isOverwrite)));
   }
 
-  /** A removed load is no target of an overwrite, and may lack the entries that would match. */
-  private boolean mayOverwriteWithRemovedLoad(LoadRecord other) {
+  /** A removed or expired load is no target of an overwrite, and may lack the matching entries. */
+  private boolean mayOverwriteWithFileOf(LoadRecord other) {
     return commit.overwrite() != null
-        && other.removed()
         && other.hasDeletedRows()
-        && other.getCoverage() == Coverage.PARTIAL
+        && (other.hasExpiredFiles() || (other.removed() && other.getCoverage() == Coverage.PARTIAL))
         && content.listReadFiles().stream()
             .anyMatch(file ->
                 !presentFiles.contains(file) && PossibleDuplicates.hasMainDay(other, file.extent()));
@@ -180,6 +179,7 @@ final class DeletedRowCheck {
         || commit.removedLoadIds().contains(other.loadId())
         || (overwrite != null
             && !other.removed()
+            && !other.hasExpiredFiles()
             && OverwriteRules.overlapsTimes(schema, other, overwrite.range()));
   }
 
@@ -199,7 +199,7 @@ final class DeletedRowCheck {
         && switch (other.getCoverage()) {
           case ALL_ROWS -> true;
           case ALL_FILES -> !content.hasInsertedRows();
-          case PARTIAL -> false;
+          case PARTIAL, EXPIRED -> false;
         };
   }
 

@@ -581,7 +581,7 @@ final class DistributedLoad implements CopyLoad {
             replacedLoads,
  content,
             duplicates,
-            new RevivalCheck(content),
+            new RevivalCheck(content, requestedLoadId != null),
             overwrite);
   }
 

@@ -255,6 +255,7 @@ final class DuplicateCheck {
       checkCopiedOverwrites(state);
       return;
     }
+    PossibleDuplicates.checkExpiredFiles(files, state.getLoads(recovery.tableId()));
     TableSchema schema = state.getTable(recovery.tableId()).schema();
     List<LoadRecord> loads =
         listLoads(state).stream()

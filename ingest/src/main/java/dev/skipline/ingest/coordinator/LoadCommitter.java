@@ -77,8 +77,7 @@ final class LoadCommitter {
         Commit.NewLoad checkedLoad =
             content.describeQueries(state, job.getSchema().id(), duplicates.checkLoad(state, load), rows);
         Commit commit = prepareLoad(state, checkedLoad, loadParts, replacedLoads, overwrite);
-        revivals.checkCommit(state, commit, rows, !replacedLoads.loadIds().isEmpty());
-        return commit;
+        return revivals.checkCommit(state, commit, rows, !replacedLoads.loadIds().isEmpty());
       });
     } catch (SqlException failure) {
       boolean isRefusal =

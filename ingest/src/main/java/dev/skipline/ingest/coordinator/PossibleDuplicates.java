@@ -1,5 +1,9 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.LoadExpiry;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import dev.skipline.catalog.state.SourceSummary;
 import com.google.common.math.LongMath;
@@ -28,7 +32,35 @@ final class PossibleDuplicates {
   /** The offsets of two time zones differ by up to 26 hours. */
   private static final int MAX_DAY_SHIFT = 2;
 
+  static final String EXPIRY_REMEDY =
+      "to add such rows anyway, use COPY or INSERT without a load ID and without replacing anything, and repeat any DELETE";
+
   private PossibleDuplicates() {}
+
+  /** Returns whether {@code extent} may be that of an input whose load record has expired. */
+  static boolean hasExpiredMainDay(Map<String, LoadRecord> loads, @Nullable RowExtent extent) {
+    return extent != null && extent.hasTimes() && LoadExpiry.isExpiredDay(loads, extent.mainDay());
+  }
+
+  /** Throws UNIQUE_VIOLATION if one of {@code files} may be in a load whose record has expired. */
+  static void checkExpiredFiles(List<FileDigest> files, Map<String, LoadRecord> loads) {
+    // A record outlives its files if it has rows without a time, or of later days.
+    Set<Integer> remainingDays =
+        loads.values().stream()
+            .filter(LoadRecord::hasExpiredFiles)
+            .flatMap(load -> load.days().stream())
+            .collect(Collectors.toSet());
+    for (FileDigest file : files) {
+      RowExtent extent = file.extent();
+      if (hasExpiredMainDay(loads, extent) || (extent != null && remainingDays.contains(extent.mainDay()))) {
+        throw SqlException.of(
+            SqlState.UNIQUE_VIOLATION,
+            "%s may be a file of a load whose record has expired; omit the file, or, %s",
+            file.name(),
+            EXPIRY_REMEDY);
+      }
+    }
+  }
 
   /** Throws UNIQUE_VIOLATION if {@code load} may hold one of {@code files} without an entry. */
   static void checkFiles(

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.stream.Stream;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.formats.RowExtent;
 import static java.util.Objects.requireNonNull;
@@ -38,20 +39,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class RevivalCheck {
   private final LoadContent content;
+  private final boolean hasLoadId;
   private final Supplier<FileMatcher> matcher;
 
-  RevivalCheck(LoadContent content) {
+  /** {@code hasLoadId} is false if the broker has generated the load's ID. */
+  RevivalCheck(LoadContent content, boolean hasLoadId) {
+    this.hasLoadId = hasLoadId;
     this.content = content;
     matcher = Suppliers.memoize(content::createMatcher);
   }
 
   /**
-   * Throws if {@code commit}, which adds the load, may revive rows in {@code state}.
+   * Returns {@code commit}, which adds the load, or throws if it may revive rows in {@code state}.
+   * The result has no rows if the load repeats another, whose record may expire before the commit.
    *
    * @param rows those of the load
    * @param replacesLoads whether the client named loads to replace, even if none of them is live
    */
-  void checkCommit(CatalogState state, Commit commit, RowExtent rows, boolean replacesLoads) {
+  Commit checkCommit(CatalogState state, Commit commit, RowExtent rows, boolean replacesLoads) {
     Commit.NewLoad load = requireNonNull(commit.load());
     Table table = state.getTable(commit.tableId());
     Map<String, LoadRecord> loads = state.getLoads(commit.tableId());
@@ -60,7 +65,9 @@ final class RevivalCheck {
       if (original.isRepeatedBy(
               load::matchesDigest, load.lastColumnId(), commit.removedLoadIds(), loads)
           && !original.isReloadedBy(load)) {
-        return;
+        return Commit.of(commit.writeId(), table.schema(), List.of(), List.of())
+            .withRemovedLoads(commit.removedLoadIds())
+            .withLoad(load);
       }
       if (original.removed() || !load.matchesDigest(original.digest())) {
         checkRemovedContent(table.schema(), original, load);
@@ -70,6 +77,9 @@ final class RevivalCheck {
     }
     boolean isReplacement =
         replacesLoads || !commit.removedLoadIds().isEmpty() || commit.overwrite() != null;
+    if ((hasLoadId || isReplacement) && (original == null || !load.matchesDigest(original.digest()))) {
+      checkNotExpired(loads, commit.tableId(), rows, isReplacement);
+    }
     // A query may copy the rows of a load under the same ID.
     List<LoadRecord> copies =
         original == null && content.sourceTableIds().isEmpty()
@@ -83,6 +93,24 @@ final class RevivalCheck {
     if (original != null && original.hasDeletedRows()) {
       // Below that level, the new record would not show that its ID had deleted rows.
       LoadCommitter.checkUpgraded(state, "reusing the ID of a load with deleted rows");
+    }
+    return commit;
+  }
+
+  /** Refuses what may be the content of a load whose record has expired. */
+  private void checkNotExpired(
+      Map<String, LoadRecord> loads, long tableId, RowExtent rows, boolean isReplacement) {
+    List<FileDigest> files = content.listReadFiles();
+    if (files.isEmpty() && content.sourceTableIds().equals(List.of(tableId))) {
+      return;
+    }
+    Stream<@Nullable RowExtent> fileRows = isReplacement ? files.stream().map(FileDigest::extent) : Stream.of();
+    if (PossibleDuplicates.hasExpiredMainDay(loads, rows)
+        || fileRows.anyMatch(extent -> PossibleDuplicates.hasExpiredMainDay(loads, extent))) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the load has rows of days whose load records have expired, so it may repeat a load whose rows were removed or erased; %s",
+          PossibleDuplicates.EXPIRY_REMEDY);
     }
   }
 
@@ -156,7 +184,7 @@ final class RevivalCheck {
     LoadOrigin origin = load.origin();
     return switch (load.getCoverage()) {
       case ALL_ROWS -> false;
-      case ALL_FILES -> true;
+      case ALL_FILES, EXPIRED -> true;
       // Its digest covers all columns. Releases without an origin had no INSERT.
       case PARTIAL -> mayHaveOtherColumns && origin != null && origin.fileCount() == 0;
     };

@@ -61,8 +61,13 @@ record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean ha
         && sources.stream().noneMatch(load -> load.getCoverage() == LoadedFiles.Coverage.PARTIAL);
   }
 
-  /** Returns the load records of a live or restorable table, or null if it is gone. */
+  /** Returns the unexpired load records of a live or restorable table, or null if it is gone. */
   static @Nullable List<LoadRecord> findLoads(CatalogState state, long tableId) {
+    List<LoadRecord> loads = findAllLoads(state, tableId);
+    return loads == null ? null : loads.stream().filter(load -> !load.hasExpiredFiles()).toList();
+  }
+
+  private static @Nullable List<LoadRecord> findAllLoads(CatalogState state, long tableId) {
     Table table = state.findTable(tableId);
     if (table != null) {
       return RevivalCheck.listLoads(state, table);
