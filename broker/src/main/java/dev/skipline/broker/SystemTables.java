@@ -1,6 +1,5 @@
 package dev.skipline.broker;
 
-import dev.skipline.catalog.state.LoadExpiry;
 import com.google.common.base.Ascii;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.NodeMetrics;
@@ -10,6 +9,7 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.LoadExpiry;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.OverwriteHistory;

@@ -1,6 +1,5 @@
 package dev.skipline.integration;
 
-import java.time.LocalDate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.catalog.CatalogClient;
@@ -23,6 +22,7 @@ import dev.skipline.server.node.Role;
 import dev.skipline.storage.part.Table;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

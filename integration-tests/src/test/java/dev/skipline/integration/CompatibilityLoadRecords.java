@@ -1,7 +1,7 @@
 package dev.skipline.integration;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.cli.admin.BackupCommand;
 import dev.skipline.cli.load.LoadCommand;
@@ -65,7 +65,8 @@ final class CompatibilityLoadRecords {
     runLoad(cluster, schema + ".dropped", "3\n", "--load-id=b").assertSuccess();
     cluster.executeSql("DELETE FROM %s.dropped WHERE id = 1".formatted(schema));
     cluster.executeSql(
-        "CREATE TABLE %1$s.swapped AS TABLE %1$s.dropped; DROP TABLE %1$s.dropped".formatted(schema));
+        "CREATE TABLE %1$s.swapped AS TABLE %1$s.dropped; DROP TABLE %1$s.dropped"
+            .formatted(schema));
     String query =
         "SELECT removal_id FROM system.removals WHERE table_name = '%s.dropped' AND cause = 'drop_table'";
     cluster.executeSql("PURGE REMOVAL " + cluster.queryRows(query.formatted(schema)).getFirst());

@@ -1,7 +1,5 @@
 package dev.skipline.integration;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +30,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.postgresql.PGConnection;
 
 /**
@@ -462,7 +462,13 @@ class RevivalTest {
               new Request(route, ORIGINAL, null, null, true))) {
         checkLoad(scenario, request, rows, softly, "55000");
       }
-      checkLoad(scenario, new Request(route, List.of(CORRECTED), "i", "i", false), rows, softly, "23505", "55000");
+      checkLoad(
+          scenario,
+          new Request(route, List.of(CORRECTED), "i", "i", false),
+          rows,
+          softly,
+          "23505",
+          "55000");
     }
     checkLoad(scenario, Request.of(Route.INSERT, OTHER, "i"), rows, softly, "23505");
     checkLoad(scenario, new Request(Route.INSERT, OTHER, "i", "i", false), rows, softly, "23505");
@@ -471,9 +477,13 @@ class RevivalTest {
     for (Route route : List.of(Route.COMMAND, Route.COPY, Route.INSERT)) {
       Input next = new Input(2000 + 100 * route.ordinal(), TODAY.plusDays(1), "next");
       String loadId = route.name();
-      softly.assertThat(sendLoad(table, new Request(route, List.of(next), loadId, loadId, false))).isEqualTo(SUCCESS);
+      softly
+          .assertThat(sendLoad(table, new Request(route, List.of(next), loadId, loadId, false)))
+          .isEqualTo(SUCCESS);
       Input late = new Input(next.firstId + 10, OLD_DAY, "late");
-      softly.assertThat(sendLoad(table, Request.of(route, List.of(late), loadId + " late"))).isEqualTo(SUCCESS);
+      softly
+          .assertThat(sendLoad(table, Request.of(route, List.of(late), loadId + " late")))
+          .isEqualTo(SUCCESS);
     }
     Request correction = new Request(Route.COPY, List.of(CORRECTED), "c", null, true);
     softly
@@ -489,7 +499,9 @@ class RevivalTest {
     Request overwrite = new Request(Route.COMMAND, ORIGINAL, null, null, true);
     assertThat(sendLoad(table, overwrite)).isEqualTo(SUCCESS);
     List<Input> later =
-        IntStream.range(0, 20).mapToObj(index -> new Input(100 + 10 * index, TODAY, "later")).toList();
+        IntStream.range(0, 20)
+            .mapToObj(index -> new Input(100 + 10 * index, TODAY, "later"))
+            .toList();
     assertThat(sendLoad(table, Request.of(Route.COPY, later, "later"))).isEqualTo(SUCCESS);
     swapTable(table, swap);
     assertThat(sendLoad(table, overwrite)).isEqualTo("23505");
@@ -522,7 +534,8 @@ class RevivalTest {
       assertThat(sendLoad(reused, Request.of(Route.COPY, List.of(input), input.note)))
           .isEqualTo(SUCCESS);
       cluster.executeSql(
-          "SET skipline.load_id = '%s'; INSERT INTO %s TABLE %s".formatted(input.note, staged, reused));
+          "SET skipline.load_id = '%s'; INSERT INTO %s TABLE %s"
+              .formatted(input.note, staged, reused));
     }
     String rewritten = createTable();
     for (Input input : ORIGINAL) {
@@ -549,13 +562,16 @@ class RevivalTest {
     Request forgotten = Request.of(route, List.of(FIRST), "a");
     // Its rows of the future keep its record, whose times overlap every later overwrite.
     Input future = new Input(60, TODAY.plusDays(1000), "future");
-    Request reduced = Request.of(route == Route.QUERY ? Route.COPY : route, List.of(OTHER.getFirst(), future), "b");
+    Request reduced =
+        Request.of(
+            route == Route.QUERY ? Route.COPY : route, List.of(OTHER.getFirst(), future), "b");
     assertThat(List.of(sendLoad(table, forgotten), sendLoad(table, reduced))).containsOnly(SUCCESS);
     expireOldDay(table);
     cluster.executeSql("DELETE FROM " + table + " WHERE id IN (7, 27, 67) WITH PURGE");
     CompatibilityCommands.expireLoadRecords(cluster, table, OLD_DAY);
     String condition = " WHERE table_name = '" + table + "'";
-    assertThat(cluster.queryRows("SELECT load_id FROM system.loads" + condition)).containsExactly("b");
+    assertThat(cluster.queryRows("SELECT load_id FROM system.loads" + condition))
+        .containsExactly("b");
     assertThat(cluster.queryRows("SELECT 1 FROM system.load_files" + condition)).isEmpty();
 
     Scenario scenario = new Scenario(table, route, List.of(Step.EXPIRE, Step.ERASE), "");
@@ -577,7 +593,9 @@ class RevivalTest {
     softly.assertAll();
 
     // Later loads may have late rows of those days.
-    assertThat(sendLoad(table, Request.of(route, List.of(OTHER.getFirst(), SECOND, OTHER.getLast()), "c")))
+    assertThat(
+            sendLoad(
+                table, Request.of(route, List.of(OTHER.getFirst(), SECOND, OTHER.getLast()), "c")))
         .isEqualTo(SUCCESS);
     overwriteDay(table, CORRECTED).assertSuccess();
     assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), null))).isEqualTo(SUCCESS);

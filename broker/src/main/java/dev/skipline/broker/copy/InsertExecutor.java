@@ -1,6 +1,5 @@
 package dev.skipline.broker.copy;
 
-import dev.skipline.core.type.TextFormat;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.broker.definition.DefinitionExecutor;
@@ -17,6 +16,7 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.WideDecimals;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -138,8 +138,7 @@ public record InsertExecutor(
     }
   }
 
-  private Sources recordCopy(
-      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+  private Sources recordCopy(Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
     Set<Long> tableIds = processor.collectReadTableIds(binder, parameters);
     Set<Long> sourceTableIds = new HashSet<>();
     processor.getSnapshot().getTables().values().stream()
@@ -171,10 +170,7 @@ public record InsertExecutor(
   }
 
   private long appendRows(
-      TableSchema table,
-      List<Column> columns,
-      Supplier<BatchCursor> openRows,
-      Sources sources) {
+      TableSchema table, List<Column> columns, Supplier<BatchCursor> openRows, Sources sources) {
     TableLoad load = transaction.joinLoad(table, columns, statement.getSettings());
     if (!sources.tableIds.isEmpty()) {
       load.addQuery(sources.tableIds, sources.text);

@@ -1,7 +1,5 @@
 package dev.skipline.broker.transaction;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.settings.LoadSettings;
@@ -18,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,11 @@ final class PendingChanges {
    * @param isRepeated whether an earlier attempt of the transaction has committed it
    */
   private record StagedLoad(
-      long tableId, LoadSettings settings, int inputCount, boolean isRepeated, boolean isRetriedInsert) {}
+      long tableId,
+      LoadSettings settings,
+      int inputCount,
+      boolean isRepeated,
+      boolean isRetriedInsert) {}
 
   private record Definition(Consumer<QueryContext> action, long loadVersion) {}
 
@@ -160,7 +164,8 @@ final class PendingChanges {
                   pending.table.id(),
                   pending.settings,
                   pending.inputCount,
-                  database.getStagedCount() == stagedCount, pending.load.isRetriedInsert()));
+                  database.getStagedCount() == stagedCount,
+                  pending.load.isRetriedInsert()));
           loadsByTable.remove(pending.table.id());
           pending.load.close();
         }

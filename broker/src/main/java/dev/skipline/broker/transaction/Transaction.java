@@ -81,7 +81,8 @@ public final class Transaction {
   /**
    * @param retriedTableIds the tables in which an earlier attempt had committed the first part, so
    *     that they may have the rest too
-   * @param hasDriverPageSize whether the first part has one of the {@link #SPLIT_BATCH_INPUT_COUNTS}
+   * @param hasDriverPageSize whether the first part has one of the {@link
+   *     #SPLIT_BATCH_INPUT_COUNTS}
    */
   private record SplitBatch(
       LoadSettings settings, Set<Long> retriedTableIds, boolean hasDriverPageSize) {}

@@ -1,21 +1,22 @@
 package dev.skipline.catalog.maintenance;
 
-import dev.skipline.catalog.state.LoadRecord;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
+
 import dev.skipline.catalog.DefinitionLimits;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.CommandResult;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.TrialLimits;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
@@ -107,9 +108,13 @@ final class CommandAdmission {
     expiryLock.lock();
     try {
       long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
-      for (CatalogState state = getState.get(); !reservation.fitsState(state); state = getState.get()) {
+      for (CatalogState state = getState.get();
+          !reservation.fitsState(state);
+          state = getState.get()) {
         SchemaChange expiry =
-            state.featureLevel() < LoadRecord.FEATURE_LEVEL ? null : reservation.planExpiry(state, today);
+            state.featureLevel() < LoadRecord.FEATURE_LEVEL
+                ? null
+                : reservation.planExpiry(state, today);
         if (expiry == null
             || commitToLog
                     .apply(UUID.randomUUID().toString(), new CatalogCommand.ChangeSchema(expiry))
@@ -131,7 +136,8 @@ final class CommandAdmission {
   }
 
   /** Throws if the finalized cluster would reject {@code command}. */
-  private static void checkExactExpiry(CatalogState state, String requestId, CatalogCommand command) {
+  private static void checkExactExpiry(
+      CatalogState state, String requestId, CatalogCommand command) {
     long timeMillis = System.currentTimeMillis();
     CatalogCommand upgrade = new CatalogCommand.RaiseFeatureLevel(LoadRecord.FEATURE_LEVEL);
     CatalogState next =

@@ -1,28 +1,28 @@
 package dev.skipline.catalog.maintenance;
 
-import java.util.Comparator;
-import java.util.OptionalInt;
-import java.util.TreeMap;
-import dev.skipline.core.schema.SchemaChange;
-import dev.skipline.catalog.state.Table;
-import dev.skipline.catalog.state.LoadExpiry;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.AtomicLongMap;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadExpiry;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.OverwriteHistory;
 import dev.skipline.catalog.state.Removal;
+import dev.skipline.storage.part.Table;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.SchemaChange;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,8 @@ final class LoadRecordLimits {
         return true;
       }
       Map<Long, Long> sizes = computeTableSizes(state);
-      return bytesByTable.keySet().stream().allMatch(id -> sizes.getOrDefault(id, 0L) <= maxTableBytes)
+      return bytesByTable.keySet().stream()
+              .allMatch(id -> sizes.getOrDefault(id, 0L) <= maxTableBytes)
           && sumSizes(sizes) <= maxTotalBytes;
     }
 
@@ -84,7 +85,10 @@ final class LoadRecordLimits {
     SchemaChange.@Nullable ExpireLoadRecords planExpiry(CatalogState state, long today) {
       Map<Long, Long> sizes = computeTableSizes(state);
       long totalExcess = sumSizes(sizes) - maxTotalBytes;
-      for (long tableId : sizes.keySet().stream().sorted(Comparator.comparingLong(id -> -sizes.getOrDefault(id, 0L))).toList()) {
+      for (long tableId :
+          sizes.keySet().stream()
+              .sorted(Comparator.comparingLong(id -> -sizes.getOrDefault(id, 0L)))
+              .toList()) {
         Table table = state.findTable(tableId);
         long excess = Math.max(totalExcess, sizes.getOrDefault(tableId, 0L) - maxTableBytes);
         if (table != null && table.schema().retentionDays() > 0 && excess > 0) {
@@ -124,7 +128,8 @@ final class LoadRecordLimits {
     Map<Long, Long> sizes = new HashMap<>(reservedBytes.asMap());
     state
         .loads()
-        .forEach((tableId, loads) -> sizes.merge(tableId, tableSizes.getUnchecked(loads), Long::sum));
+        .forEach(
+            (tableId, loads) -> sizes.merge(tableId, tableSizes.getUnchecked(loads), Long::sum));
     for (Removal removal : state.retained().removals().values()) {
       sizes.merge(removal.schema().id(), removalSizes.getUnchecked(removal.loads()), Long::sum);
     }

@@ -106,7 +106,8 @@ public final class BackupState {
     editor.loads =
         editor.loads.plus(
             tableId,
-            TreePMap.from(Maps.transformValues(loads, load -> load.replaceTableId(schema.id(), tableId))));
+            TreePMap.from(
+                Maps.transformValues(loads, load -> load.replaceTableId(schema.id(), tableId))));
     if (backup.erasures().isPurging(schema.id())) {
       editor.erasures =
           ErasureLog.EMPTY.withErasures(List.of(Erasure.create(0, tableId, newSchema.name(), 0)));

@@ -4,6 +4,7 @@ import dev.skipline.catalog.state.LoadedFiles.Coverage;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;

@@ -267,11 +267,29 @@ public record LoadRecord(
   /** Returns this record without the entries and names of its files. */
   LoadRecord discardFiles() {
     return new LoadRecord(
-        loadId, loadNumber, digest, loadVersion, rowCount, byteCount, commitTimeMillis, days, removed,
-        lastColumnId, supersededDigests, incomplete, fileDigest,
+        loadId,
+        loadNumber,
+        digest,
+        loadVersion,
+        rowCount,
+        byteCount,
+        commitTimeMillis,
+        days,
+        removed,
+        lastColumnId,
+        supersededDigests,
+        incomplete,
+        fileDigest,
         origin == null ? null : origin.discardFileNames(),
-        restoreVersion, legacyDigest, rootNumbers, expiredStrayDays,
-        LoadedFiles.of(List.of(), LoadedFiles.Coverage.EXPIRED, List.of(), files == null ? null : files.mappingDigest()),
+        restoreVersion,
+        legacyDigest,
+        rootNumbers,
+        expiredStrayDays,
+        LoadedFiles.of(
+            List.of(),
+            LoadedFiles.Coverage.EXPIRED,
+            List.of(),
+            files == null ? null : files.mappingDigest()),
         overwrites);
   }
 

@@ -34,8 +34,8 @@ public record LoadedFiles(
     @Nullable Coverage coverage,
     @Nullable List<Long> sourceTableIds,
     @Nullable String mappingDigest,
- @Nullable SourceSummary sourceSummary,
- @Nullable String queryEntry) {
+    @Nullable SourceSummary sourceSummary,
+    @Nullable String queryEntry) {
   /** Which rows of a load come from an input with an entry. */
   public enum Coverage {
     @Tag(1)
@@ -76,7 +76,9 @@ public record LoadedFiles(
         "",
         coverage,
         sourceTableIds.isEmpty() ? null : sourceTableIds,
-        mappingDigest, null, null);
+        mappingDigest,
+        null,
+        null);
   }
 
   public LoadedFiles withQueries(@Nullable SourceSummary summary, @Nullable String entry) {
@@ -92,7 +94,10 @@ public record LoadedFiles(
             entries,
             supersededEntries,
             coverage,
-            sourceTableIds.stream().map(id -> id == oldTableId ? newTableId : UNKNOWN_TABLE_ID).distinct().toList(),
+            sourceTableIds.stream()
+                .map(id -> id == oldTableId ? newTableId : UNKNOWN_TABLE_ID)
+                .distinct()
+                .toList(),
             mappingDigest,
             sourceSummary,
             queryEntry);
@@ -128,7 +133,14 @@ public record LoadedFiles(
   }
 
   private LoadedFiles withEntries(String newEntries, String newSupersededEntries) {
-    return new LoadedFiles(newEntries, newSupersededEntries, coverage, sourceTableIds, mappingDigest, sourceSummary, queryEntry);
+    return new LoadedFiles(
+        newEntries,
+        newSupersededEntries,
+        coverage,
+        sourceTableIds,
+        mappingDigest,
+        sourceSummary,
+        queryEntry);
   }
 
   public List<String> listSupersededEntries() {

@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the tables that a load's queries have read, directly or through other copies, held at its
- * commit. It outlives those tables. A list is null if it is too long to store or cannot be complete.
+ * commit. It outlives those tables. A list is null if it is too long to store or cannot be
+ * complete.
  *
  * @param loadKeys the concatenated hashes of the IDs of their loads, and of the digests of their
  *     overwrites

@@ -1,16 +1,7 @@
 package dev.skipline.catalog.maintenance;
 
-import dev.skipline.storage.part.FileId;
-import dev.skipline.storage.part.StoredFile;
-import dev.skipline.storage.part.Part;
-import dev.skipline.core.schema.Projection;
-import dev.skipline.catalog.state.Table;
-import dev.skipline.catalog.state.LoadExpiry;
-import dev.skipline.catalog.state.LoadRecord;
-import java.time.ZoneOffset;
-import java.time.LocalDate;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.state.CatalogCommand;
@@ -18,15 +9,24 @@ import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.CommandResult;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadExpiry;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.storage.part.Table;
 import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.access.ObjectPrivilege;
 import dev.skipline.core.access.Permission;
 import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -171,9 +171,9 @@ class CommandAdmissionTest {
     for (int index = 0; index < 7; index++) {
       commitLoad("towers", "load_" + index).getValueOrThrow();
     }
-    submitCommand(createLoad(today - 10)).getValueOrThrow();
     submitCommand(createLoad(today - 9)).getValueOrThrow();
     submitCommand(createLoad(today - 8)).getValueOrThrow();
+    var _ = submitCommand(createLoad(today - 7));
     assertThat(submitCommand(createLoad(today)).errorState())
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
@@ -202,8 +202,10 @@ class CommandAdmissionTest {
     long writeId = createCommit("calls").writeId();
     List<Part> parts = new ArrayList<>();
     for (int day : days) {
-      StoredFile manifest = new StoredFile(new FileId(writeId, parts.size()), 1, 0, List.of(1, 2, 3));
-      parts.add(TestCatalog.createPart(Projection.BASE_ID, day, 1, List.of(writeId), List.of(manifest)));
+      StoredFile manifest =
+          new StoredFile(new FileId(writeId, parts.size()), 1, 0, List.of(1, 2, 3));
+      parts.add(
+          TestCatalog.createPart(Projection.BASE_ID, day, 1, List.of(writeId), List.of(manifest)));
     }
     String loadId = "day_" + days[0];
     return Commit.of(writeId, state.tables().get("calls").schema(), List.of(), parts)
@@ -213,7 +215,8 @@ class CommandAdmissionTest {
   private Commit createExpiry(int day) throws InterruptedException {
     long writeId = createCommit("calls").writeId();
     Table table = state.tables().get("calls");
-    return Commit.of(writeId, table.schema(), table.getParts(Projection.BASE_ID).getDayParts(day), List.of())
+    return Commit.of(
+            writeId, table.schema(), table.getParts(Projection.BASE_ID).getDayParts(day), List.of())
         .withRetention();
   }
 

@@ -1,6 +1,5 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.TableSchema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearnedProjection.Mode;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
@@ -64,7 +64,8 @@ class BackupStateTest {
         LoadedFiles.of(List.of(), LoadedFiles.Coverage.ALL_FILES, List.of(schema.id(), 50L), null);
     catalog.submitCommand(
         Commit.of(catalog.beginWrite(), schema, List.of(), List.of())
-            .withLoad(TestCatalog.createLoad("copy", "other", 0).withDuplicateCheck(null, files, null)));
+            .withLoad(
+                TestCatalog.createLoad("copy", "other", 0).withDuplicateCheck(null, files, null)));
     CatalogState restored =
         BackupState.extractTable(catalog.getState(), catalog.getTable(), null, 60, 70);
     assertThat(restored.getLoads(60).get("copy").listSourceTableIds()).containsExactly(60L, -1L);

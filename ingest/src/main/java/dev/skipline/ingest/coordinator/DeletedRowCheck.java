@@ -154,7 +154,8 @@ final class DeletedRowCheck {
         && (other.hasExpiredFiles() || (other.removed() && other.getCoverage() == Coverage.PARTIAL))
         && content.listReadFiles().stream()
             .anyMatch(file ->
-                !presentFiles.contains(file) && PossibleDuplicates.hasMainDay(other, file.extent()));
+                !presentFiles.contains(file)
+                    && PossibleDuplicates.hasMainDay(other, file.extent()));
   }
 
   private void checkPresent(FileDigest file, LoadRecord holder) {

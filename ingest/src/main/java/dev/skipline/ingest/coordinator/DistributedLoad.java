@@ -1,8 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.planner.database.TableLoad;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.catalog.UpgradeRules;
 import dev.skipline.catalog.state.Commit;
@@ -33,6 +32,7 @@ import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
 import dev.skipline.planner.database.CopyLoad;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.storage.part.Part;
 import dev.skipline.worker.read.HeldRows;
@@ -201,7 +201,8 @@ final class DistributedLoad implements CopyLoad {
   private boolean hasLegacyEntries() {
     return coordinator.catalog.getCachedState().getLoads(job.getSchema().id()).values().stream()
         .map(LoadRecord::files)
-        .anyMatch(files -> files != null && (files.coverage() == null || files.sourceTableIds() != null));
+        .anyMatch(
+            files -> files != null && (files.coverage() == null || files.sourceTableIds() != null));
   }
 
   private long appendInput(
@@ -544,7 +545,8 @@ final class DistributedLoad implements CopyLoad {
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
             hasInsertedRows,
             lastListedColumnId,
-            List.copyOf(sourceTableIds), queryDigest);
+            List.copyOf(sourceTableIds),
+            queryDigest);
     DuplicateCheck duplicates =
         new DuplicateCheck(
             duplicatePolicy,
@@ -579,7 +581,7 @@ final class DistributedLoad implements CopyLoad {
             load.withOrigin(describeOrigin(parts, context)),
             parts,
             replacedLoads,
- content,
+            content,
             duplicates,
             new RevivalCheck(content, requestedLoadId != null),
             overwrite);

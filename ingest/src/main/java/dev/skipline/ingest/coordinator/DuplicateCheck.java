@@ -273,7 +273,8 @@ final class DuplicateCheck {
   /** Throws if the load repeats an overwrite of a table from which this one has rows. */
   private void checkCopiedOverwrites(CatalogState state) {
     List<LoadRecord> copies =
-        SourceSummaries.findCopiesOfOverwrite(state, listLoads(state), content.digests().getFirst());
+        SourceSummaries.findCopiesOfOverwrite(
+            state, listLoads(state), content.digests().getFirst());
     if (!copies.isEmpty()) {
       throw SqlException.of(
           SqlState.UNIQUE_VIOLATION,

@@ -84,7 +84,8 @@ final class InsertedRows {
         RowExtent.ofRowCount(rowCount),
         LoadedFiles.formatEntry(formatDigest("positions", sumByPosition), orderDigest),
         null,
-        null, List.of());
+        null,
+        List.of());
   }
 
   private String formatDigest(String label, long hash) {

@@ -1,8 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.Comparator;
-import java.util.Map;
-import dev.skipline.formats.RowExtent;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
@@ -21,6 +18,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.formats.RowExtent;
 import dev.skipline.ingest.rewrite.RangeRewriter;
 import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.ingest.rewrite.RewritePlan;
@@ -30,7 +28,9 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -75,7 +75,8 @@ final class LoadCommitter {
     try {
       return commitWithRetries(state -> {
         Commit.NewLoad checkedLoad =
-            content.describeQueries(state, job.getSchema().id(), duplicates.checkLoad(state, load), rows);
+            content.describeQueries(
+                state, job.getSchema().id(), duplicates.checkLoad(state, load), rows);
         Commit commit = prepareLoad(state, checkedLoad, loadParts, replacedLoads, overwrite);
         return revivals.checkCommit(state, commit, rows, !replacedLoads.loadIds().isEmpty());
       });
@@ -97,7 +98,7 @@ final class LoadCommitter {
 
   /** The main day of the result is a stray day only if all rows are stray. */
   private static RowExtent measureRows(List<Part> loadParts) {
-    List<Part> baseParts = PartSets.selectParts(loadParts, Projection.BASE_ID);
+    List<Part> baseParts = loadParts.stream().filter(part -> part.projectionId() == Projection.BASE_ID).toList();
     Map<Integer, Long> rowCountsByDay =
         baseParts.stream()
             .collect(Collectors.groupingBy(Part::day, Collectors.summingLong(Part::rowCount)));
@@ -105,7 +106,12 @@ final class LoadCommitter {
         .sorted(Comparator.comparingInt(Part::day))
         .map(part ->
             part.day() == Part.NO_DAY
-                ? new RowExtent(part.rowCount(), Long.MAX_VALUE, Long.MIN_VALUE, part.day(), rowCountsByDay.getOrDefault(part.day(), 0L))
+                ? new RowExtent(
+                    part.rowCount(),
+                    Long.MAX_VALUE,
+                    Long.MIN_VALUE,
+                    part.day(),
+                    rowCountsByDay.getOrDefault(part.day(), 0L))
                 : new RowExtent(
                     part.rowCount(),
                     part.minTime(),

@@ -1,7 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -39,7 +39,7 @@ record LoadContent(
     boolean hasInsertedRows,
     int lastListedColumnId,
     List<Long> sourceTableIds,
- @Nullable String queryDigest) {
+    @Nullable String queryDigest) {
 
   /**
    * Returns {@code digests}, and the content digest of {@code load} if it has exactly {@code files}
@@ -134,7 +134,9 @@ record LoadContent(
   Commit.NewLoad describeQueries(
       CatalogState state, long tableId, Commit.NewLoad load, RowExtent rows) {
     LoadedFiles loadedFiles = load.files();
-    if (loadedFiles == null || queryDigest == null || state.featureLevel() < LoadRecord.FEATURE_LEVEL) {
+    if (loadedFiles == null
+        || queryDigest == null
+        || state.featureLevel() < LoadRecord.FEATURE_LEVEL) {
       return load;
     }
     String rowDigest =
@@ -143,8 +145,11 @@ record LoadContent(
     return load.withDuplicateCheck(
         load.uniqueFile(),
         loadedFiles.withQueries(
-            SourceSummaries.summarizeSources(state, tableId, sourceTableIds, load.origin(), rows.rowCount()),
-            coverage == Coverage.ALL_FILES ? LoadedFiles.formatEntry(queryDigest, rowDigest) : null),
+            SourceSummaries.summarizeSources(
+                state, tableId, sourceTableIds, load.origin(), rows.rowCount()),
+            coverage == Coverage.ALL_FILES
+                ? LoadedFiles.formatEntry(queryDigest, rowDigest)
+                : null),
         load.checkedVersion());
   }
 

@@ -1,10 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import com.google.common.collect.Lists;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
+import com.google.common.collect.Lists;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -19,6 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The identities and reports of the inputs of one transaction. */
@@ -103,16 +103,21 @@ final class LoadInputs {
             normalizedPartition.equals(partition)
                 ? null
                 : content.computeEntry(normalizedPartition),
-            DigestingStream.hashStrings(List.of(report.getFieldMapping())), paddedEntries);
+            DigestingStream.hashStrings(List.of(report.getFieldMapping())),
+            paddedEntries);
     pendingInputs.add(new PendingInput(report, isFile ? file : null));
   }
 
   /** Returns the usual spellings: some numbers with two digits, or all with one width. */
   private static Stream<List<PartitionValue>> listPaddedValues(List<PartitionValue> values) {
     List<List<PartitionValue>> choices =
-        values.stream().map(value -> Stream.of(value, value.padNumber(2)).distinct().toList()).toList();
+        values.stream()
+            .map(value -> Stream.of(value, value.padNumber(2)).distinct().toList())
+            .toList();
     Stream<List<PartitionValue>> mixedWidths =
-        values.size() <= MAX_MIXED_VALUE_COUNT ? Lists.cartesianProduct(choices).stream() : Stream.of();
+        values.size() <= MAX_MIXED_VALUE_COUNT
+            ? Lists.cartesianProduct(choices).stream()
+            : Stream.of();
     return Stream.concat(
         mixedWidths,
         IntStream.rangeClosed(2, MAX_PADDED_DIGIT_COUNT)

@@ -1,17 +1,13 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.state.LoadExpiry;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
-import dev.skipline.catalog.state.SourceSummary;
+
 import com.google.common.math.LongMath;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import dev.skipline.catalog.state.LoadExpiry;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.SourceSummary;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
@@ -22,6 +18,11 @@ import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.storage.part.Part;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares files with a load that lacks an entry for some of its files, after nothing has matched
@@ -52,7 +53,8 @@ final class PossibleDuplicates {
             .collect(Collectors.toSet());
     for (FileDigest file : files) {
       RowExtent extent = file.extent();
-      if (hasExpiredMainDay(loads, extent) || (extent != null && remainingDays.contains(extent.mainDay()))) {
+      if (hasExpiredMainDay(loads, extent)
+          || (extent != null && remainingDays.contains(extent.mainDay()))) {
         throw SqlException.of(
             SqlState.UNIQUE_VIOLATION,
             "%s may be a file of a load whose record has expired; omit the file, or, %s",
@@ -137,12 +139,15 @@ final class PossibleDuplicates {
     // A row with a wrong time can put lastTime years after the copy.
     return (extent.mainDay() <= TimeUnit.MILLISECONDS.toDays(copy.commitTimeMillis())
             || hasMainDay(copy, extent))
-        && extent.minTime() >= Math.floorDiv(LongMath.saturatedSubtract(firstTime, shiftMicros), unitMicros)
-        && extent.maxTime() <= Math.floorDiv(LongMath.saturatedAdd(lastTime, shiftMicros), unitMicros);
+        && extent.minTime()
+            >= Math.floorDiv(LongMath.saturatedSubtract(firstTime, shiftMicros), unitMicros)
+        && extent.maxTime()
+            <= Math.floorDiv(LongMath.saturatedAdd(lastTime, shiftMicros), unitMicros);
   }
 
   /** Lets the files that follow a copy of a table load, even on the day of the copy. */
-  private static boolean beginsAfter(@Nullable RowExtent extent, LoadRecord copy, TableSchema schema) {
+  private static boolean beginsAfter(
+      @Nullable RowExtent extent, LoadRecord copy, TableSchema schema) {
     LoadOrigin origin = copy.origin();
     Long lastTime = origin == null ? null : origin.lastTime();
     return extent != null

@@ -1,33 +1,28 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.stream.Stream;
-import dev.skipline.catalog.state.LoadedFiles;
-import dev.skipline.formats.RowExtent;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.Erasure;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.LoadedFiles.Coverage;
-import dev.skipline.catalog.state.OverwriteRules;
-import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.formats.RowExtent;
 import dev.skipline.ingest.coordinator.FileMatcher.Match;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.storage.part.Table;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +72,8 @@ final class RevivalCheck {
     }
     boolean isReplacement =
         replacesLoads || !commit.removedLoadIds().isEmpty() || commit.overwrite() != null;
-    if ((hasLoadId || isReplacement) && (original == null || !load.matchesDigest(original.digest()))) {
+    if ((hasLoadId || isReplacement)
+        && (original == null || !load.matchesDigest(original.digest()))) {
       checkNotExpired(loads, commit.tableId(), rows, isReplacement);
     }
     // A query may copy the rows of a load under the same ID.
@@ -104,7 +100,8 @@ final class RevivalCheck {
     if (files.isEmpty() && content.sourceTableIds().equals(List.of(tableId))) {
       return;
     }
-    Stream<@Nullable RowExtent> fileRows = isReplacement ? files.stream().map(FileDigest::extent) : Stream.of();
+    Stream<@Nullable RowExtent> fileRows =
+        isReplacement ? files.stream().map(FileDigest::extent) : Stream.of();
     if (PossibleDuplicates.hasExpiredMainDay(loads, rows)
         || fileRows.anyMatch(extent -> PossibleDuplicates.hasExpiredMainDay(loads, extent))) {
       throw SqlException.of(

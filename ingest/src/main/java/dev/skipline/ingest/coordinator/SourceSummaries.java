@@ -167,7 +167,8 @@ final class SourceSummaries {
     }
     for (SourceLoads sources : SourceLoads.findSources(state, unlistedCopies)) {
       if (sources.sources().stream()
-          .anyMatch(load -> listNames(load).contains(name) || hasKey(load.findSourceSummary(), key))) {
+          .anyMatch(
+              load -> listNames(load).contains(name) || hasKey(load.findSourceSummary(), key))) {
         copies.addAll(sources.copies());
       }
     }

@@ -313,8 +313,8 @@ public final class WriteProtocol {
    *     their types; null if the directories have that format
    * @param mappingDigest covers the column that each field went to; null for inserted rows, whose
    *     entry covers that, and from a broker below protocol version 6
-   * @param paddedEntries the entries that it would have had with leading zeros in the numbers of its
-   *     path. They are compared with loads that lack a {@code valueEntry}, and never stored.
+   * @param paddedEntries the entries that it would have had with leading zeros in the numbers of
+   *     its path. They are compared with loads that lack a {@code valueEntry}, and never stored.
    */
   public record FileDigest(
       String name,
@@ -327,9 +327,9 @@ public final class WriteProtocol {
       @Nullable String pathEntry,
       @Nullable String valueEntry,
       @Nullable String mappingDigest,
- List<String> paddedEntries) {
+      List<String> paddedEntries) {
     public FileDigest {
- paddedEntries = Objects.requireNonNullElse(paddedEntries, List.of());
+      paddedEntries = Objects.requireNonNullElse(paddedEntries, List.of());
       columnIdsByEarlierKey = Objects.requireNonNullElse(columnIdsByEarlierKey, Map.of());
     }
 
@@ -344,7 +344,8 @@ public final class WriteProtocol {
           newExtent,
           pathEntry,
           valueEntry,
-          mappingDigest, paddedEntries);
+          mappingDigest,
+          paddedEntries);
     }
 
     /** Returns the entry that is the same for every spelling of its partition values. */
@@ -356,7 +357,9 @@ public final class WriteProtocol {
      * Returns whether a load with {@code storedEntry} has read this input with the same options.
      */
     public boolean hasEntry(String storedEntry) {
-      return storedEntry.equals(entry) || storedEntry.equals(valueEntry) || paddedEntries.contains(storedEntry);
+      return storedEntry.equals(entry)
+          || storedEntry.equals(valueEntry)
+          || paddedEntries.contains(storedEntry);
     }
 
     /** Returns the keys of its bytes as they were sent, and of its entries but the second. */

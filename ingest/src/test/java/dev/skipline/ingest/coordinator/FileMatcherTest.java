@@ -111,6 +111,7 @@ class FileMatcherTest {
         null,
         null,
         null,
- null, List.of());
+        null,
+        List.of());
   }
 }

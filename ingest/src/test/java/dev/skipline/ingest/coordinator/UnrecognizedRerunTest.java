@@ -98,6 +98,7 @@ class UnrecognizedRerunTest {
         new RowExtent(rowCount, time, time, day, rowCount),
         null,
         null,
-        null, List.of());
+        null,
+        List.of());
   }
 }

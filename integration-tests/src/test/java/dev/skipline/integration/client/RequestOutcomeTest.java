@@ -349,7 +349,8 @@ class RequestOutcomeTest {
   void defaultAccessModeAppliesFromTheNextRequest(String sql) throws Exception {
     try (WireClient client = WireClient.logIn(cluster)) {
       client.runQuery("SET default_transaction_read_only = on");
-      assertThat(client.runQuery(sql + "; INSERT INTO outcome_rows VALUES (1)")).contains("E:25006");
+      assertThat(client.runQuery(sql + "; INSERT INTO outcome_rows VALUES (1)"))
+          .contains("E:25006");
       client.runQuery("ROLLBACK");
       assertThat(
               client.runQuery(
