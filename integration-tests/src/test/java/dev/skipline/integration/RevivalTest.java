@@ -1,5 +1,6 @@
 package dev.skipline.integration;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -523,6 +524,32 @@ class RevivalTest {
     cluster.executeSql("INSERT INTO %s SELECT * FROM %s WHERE id < 0".formatted(empty, source));
     assertThat(List.of(sendLoad(partial, recent), sendLoad(empty, old))).containsOnly(SUCCESS);
     assertThat(sendLoad(partial, old)).isEqualTo("23505");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, a, 0", "a, a, 1", "b, c, 0", "b, c, 1"})
+  void replacedCopyKeepsRefusingItsStagedFile(String secondId, String thirdId, int dayShift)
+      throws Exception {
+    for (boolean erasesFirst : List.of(true, false)) {
+      String source = createTable();
+      String table = createTable();
+      assertThat(sendLoad(source, Request.of(Route.COPY, List.of(FIRST), "a"))).isEqualTo(SUCCESS);
+      cluster.executeSql(
+          "SET skipline.load_id = 'a'; INSERT INTO %s SELECT id, day - %d, note FROM %3$s; TRUNCATE %3$s"
+              .formatted(table, dayShift, source));
+      String erasure = "DELETE FROM " + table + " WHERE id = 7 WITH PURGE";
+      if (erasesFirst) {
+        cluster.executeSql(erasure);
+      }
+      assertThat(sendLoad(table, new Request(Route.COPY, OTHER, secondId, "a", false))).isEqualTo(SUCCESS);
+      if (!erasesFirst) {
+        cluster.executeSql(erasure);
+      }
+      assertThat(sendLoad(table, new Request(Route.COPY, List.of(FIRST), thirdId, secondId, false)))
+          .isEqualTo("55000");
+      assertThat(sendLoad(table, new Request(Route.COPY, List.of(SECOND), thirdId, secondId, false)))
+          .isEqualTo(SUCCESS);
+    }
   }
 
   @Test

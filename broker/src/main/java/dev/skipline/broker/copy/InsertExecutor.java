@@ -1,5 +1,6 @@
 package dev.skipline.broker.copy;
 
+import dev.skipline.storage.part.Table;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.broker.definition.DefinitionExecutor;
@@ -45,8 +46,8 @@ public record InsertExecutor(
   private static final String CREATE_TAG = "CREATE TABLE AS";
 
   /** The stored tables that a statement reads, and its text with its parameters. */
-  private record Sources(Set<Long> tableIds, String text) {
-    static final Sources NONE = new Sources(Set.of(), "");
+  private record Sources(List<Table> tables, String text) {
+    static final Sources NONE = new Sources(List.of(), "");
   }
 
   /** Returns the function that binds the rows of {@code insert} with the types of their columns. */
@@ -140,13 +141,11 @@ public record InsertExecutor(
 
   private Sources recordCopy(Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
     Set<Long> tableIds = processor.collectReadTableIds(binder, parameters);
-    Set<Long> sourceTableIds = new HashSet<>();
-    processor.getSnapshot().getTables().values().stream()
-        .filter(table -> tableIds.contains(table.schema().id()))
-        .forEach(table -> {
-          sourceTableIds.add(table.schema().id());
-          statement.getDatabase().recordCopy(table.schema(), processor.getSnapshot());
-        });
+    List<Table> tables =
+        processor.getSnapshot().getTables().values().stream()
+            .filter(table -> tableIds.contains(table.schema().id()))
+            .toList();
+    tables.forEach(table -> statement.getDatabase().recordCopy(table.schema(), processor.getSnapshot()));
     List<String> parameterTexts =
         parameters.stream()
             .map(parameter -> {
@@ -155,7 +154,7 @@ public record InsertExecutor(
             })
             .toList();
     return new Sources(
-        sourceTableIds, statement.createRecord(null, List.of()).text() + parameterTexts);
+ tables, statement.createRecord(null, List.of()).text() + parameterTexts);
   }
 
   private long appendQueryRows(
@@ -172,8 +171,8 @@ public record InsertExecutor(
   private long appendRows(
       TableSchema table, List<Column> columns, Supplier<BatchCursor> openRows, Sources sources) {
     TableLoad load = transaction.joinLoad(table, columns, statement.getSettings());
-    if (!sources.tableIds.isEmpty()) {
-      load.addQuery(sources.tableIds, sources.text);
+    if (!sources.tables.isEmpty()) {
+      load.addQuery(sources.tables, sources.text);
     }
     try (BatchCursor rows = openRows.get()) {
       long rowCount = load.appendRows(rows, columns, statement.getContext());

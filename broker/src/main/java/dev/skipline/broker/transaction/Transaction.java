@@ -78,15 +78,6 @@ public final class Transaction {
       LoadTargets.Mark targets,
       long cursorDeclarationCount) {}
 
-  /**
-   * @param retriedTableIds the tables in which an earlier attempt had committed the first part, so
-   *     that they may have the rest too
-   * @param hasDriverPageSize whether the first part has one of the {@link
-   *     #SPLIT_BATCH_INPUT_COUNTS}
-   */
-  private record SplitBatch(
-      LoadSettings settings, Set<Long> retriedTableIds, boolean hasDriverPageSize) {}
-
   private final SessionCursors cursors;
   private Settings defaults;
   private final SavepointStack<Savepoint> savepoints = new SavepointStack<>();
@@ -102,8 +93,14 @@ public final class Transaction {
   /** The settings of the latest COPY or INSERT since the last load ended; null without one. */
   private @Nullable LoadSettings attemptedLoad;
 
-  /** The previous transaction's load, if that may be the first part of a batch. */
-  private @Nullable SplitBatch splitBatch;
+  /** The settings of the previous transaction's load, if that may be the first part of a batch. */
+  private @Nullable LoadSettings splitBatch;
+
+  /**
+   * The tables into which an implicit transaction has retried an INSERT since the load ID was last
+   * set. The earlier attempt may have committed the rest of its batch too.
+   */
+  private final Set<Long> retriedTableIds = new HashSet<>();
 
   private @Nullable Instant startTime;
 
@@ -367,6 +364,7 @@ public final class Transaction {
     }
     if (setting == Setting.LOAD_ID) {
       splitBatch = null;
+      retriedTableIds.clear();
     }
     if (setting == Setting.DEFAULT_TRANSACTION_READ_ONLY) {
       pinAccessMode();
@@ -394,6 +392,7 @@ public final class Transaction {
   }
 
   public void resetSettings() {
+    retriedTableIds.clear();
     settings =
         new SettingState(
             defaults,
@@ -448,17 +447,18 @@ public final class Transaction {
    */
   public TableLoad joinLoad(TableSchema table, List<Column> columns, Settings statementSettings) {
     LoadSettings loadSettings = LoadSettings.of(statementSettings);
-    checkNotSplitBatch(table);
+    checkNotSplitBatch(table, loadSettings);
     settings.effectiveGuard.checkLoad(loadSettings);
     return changes.joinLoad(table, columns, loadSettings);
   }
 
   /** The rest of a batch would lack its load settings, so a retry would add those rows again. */
-  private void checkNotSplitBatch(TableSchema table) {
-    if (splitBatch != null
-        && status == TransactionStatus.IDLE
-        && (splitBatch.hasDriverPageSize || splitBatch.retriedTableIds.contains(table.id()))) {
-      attemptedLoad = splitBatch.settings;
+  private void checkNotSplitBatch(TableSchema table, LoadSettings loadSettings) {
+    boolean followsRetry = loadSettings.loadId() == null && retriedTableIds.contains(table.id());
+    if (status == TransactionStatus.IDLE && (splitBatch != null || followsRetry)) {
+      if (splitBatch != null) {
+        attemptedLoad = splitBatch;
+      }
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the driver seems to have split a batch: its first part has committed as a load and used up the load settings; drop or replace that load and send the batch with autocommit off, or RESET skipline.load_id before another load");
@@ -479,11 +479,10 @@ public final class Transaction {
     splitBatch = null;
     if (keepsSettings && !loads.isEmpty()) {
       if (status == TransactionStatus.IDLE && !loads.getLast().values().isEmpty()) {
-        splitBatch =
-            new SplitBatch(
-                loads.getLast(),
-                changes.collectRetriedTableIds(),
-                SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount()));
+        retriedTableIds.addAll(changes.collectRetriedTableIds());
+        if (SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount())) {
+          splitBatch = loads.getLast();
+        }
       }
       defaults = LoadSettings.clearValues(defaults, LoadSettings.EMPTY);
       committed = settings;

@@ -217,6 +217,26 @@ public record LoadRecord(
         : requireNonNullElse(files.sourceSummary(), SourceSummary.UNKNOWN);
   }
 
+  /**
+   * Returns the earlier loads with its ID that have read tables, as one removed load without own
+   * entries; null if there is none.
+   */
+  public @Nullable LoadRecord describeSupersededCopies() {
+    LoadedFiles.Copies copies = files == null ? null : files.supersededCopies();
+    if (copies == null) {
+      return null;
+    }
+    SourceSummary summary = copies.summary();
+    return new LoadRecord(
+        loadId, 0, LoadDigests.sumDigests(List.of()), loadVersion, Long.MAX_VALUE, 0, commitTimeMillis, List.of(), true,
+        0, List.of(), false, null,
+        new LoadOrigin(null, summary.firstTime(), summary.lastTime(), 0, ""),
+        0, null, List.of(), Map.of(),
+        LoadedFiles.of(List.of(), LoadedFiles.Coverage.ALL_FILES, copies.sourceTableIds(), null)
+            .withQueries(summary, null),
+        supersedesDeletedRows() ? OverwriteHistory.EMPTY.recordDeletion(0, 0, List.of(), Set.of()) : null);
+  }
+
   /** Returns this record after an erasure that may have covered an earlier load with its ID. */
   public LoadRecord recordSupersededErasure() {
     return supersededDigests.isEmpty()

@@ -1,5 +1,8 @@
 package dev.skipline.catalog.state;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceSummary null unless it has {@code sourceTableIds}
  * @param queryEntry null unless it has the result of a large query. Its key covers the text and
  *     parameters of the statements, and the rest the number and times of the rows.
+ * @param supersededCopies those of the other loads that have had its ID; null if none read a table
  */
 public record LoadedFiles(
     String entries,
@@ -35,7 +39,11 @@ public record LoadedFiles(
     @Nullable List<Long> sourceTableIds,
     @Nullable String mappingDigest,
     @Nullable SourceSummary sourceSummary,
-    @Nullable String queryEntry) {
+    @Nullable String queryEntry,
+ @Nullable Copies supersededCopies) {
+  /** What the queries of several loads have read. */
+  public record Copies(List<Long> sourceTableIds, SourceSummary summary) {}
+
   /** Which rows of a load come from an input with an entry. */
   public enum Coverage {
     @Tag(1)
@@ -76,38 +84,37 @@ public record LoadedFiles(
         "",
         coverage,
         sourceTableIds.isEmpty() ? null : sourceTableIds,
-        mappingDigest,
-        null,
-        null);
+        mappingDigest, null, null, null);
   }
 
   public LoadedFiles withQueries(@Nullable SourceSummary summary, @Nullable String entry) {
     return new LoadedFiles(
-        entries, supersededEntries, coverage, sourceTableIds, mappingDigest, summary, entry);
+        entries, supersededEntries, coverage, sourceTableIds, mappingDigest, summary, entry, supersededCopies);
   }
 
   /** Returns the record for a restored table, in whose cluster other IDs may mean other tables. */
   LoadedFiles replaceTableId(long oldTableId, long newTableId) {
-    return sourceTableIds == null
-        ? this
-        : new LoadedFiles(
-            entries,
-            supersededEntries,
-            coverage,
-            sourceTableIds.stream()
-                .map(id -> id == oldTableId ? newTableId : UNKNOWN_TABLE_ID)
-                .distinct()
-                .toList(),
-            mappingDigest,
-            sourceSummary,
-            queryEntry);
+    UnaryOperator<List<Long>> replaceIds =
+        ids -> ids.stream().map(id -> id == oldTableId ? newTableId : UNKNOWN_TABLE_ID).distinct().toList();
+    return new LoadedFiles(
+        entries,
+        supersededEntries,
+        coverage,
+        sourceTableIds == null ? null : replaceIds.apply(sourceTableIds),
+        mappingDigest,
+        sourceSummary,
+        queryEntry,
+        supersededCopies == null
+            ? null
+            : new Copies(replaceIds.apply(supersededCopies.sourceTableIds), supersededCopies.summary));
   }
 
   /** Returns the length of its lists of entries and keys. */
   public long countCharacters() {
     return (long) entries.length()
         + supersededEntries.length()
-        + (sourceSummary == null ? 0 : sourceSummary.countCharacters());
+        + (sourceSummary == null ? 0 : sourceSummary.countCharacters())
+ + (supersededCopies == null ? 0 : supersededCopies.summary.countCharacters() + (long) Long.BYTES * supersededCopies.sourceTableIds.size());
   }
 
   int countEntries() {
@@ -129,18 +136,24 @@ public record LoadedFiles(
   }
 
   LoadedFiles withoutSupersededEntries() {
-    return withEntries(entries, "");
+    return withSuperseded("", null);
   }
 
-  private LoadedFiles withEntries(String newEntries, String newSupersededEntries) {
+  private LoadedFiles withSuperseded(String newEntries, @Nullable Copies newCopies) {
     return new LoadedFiles(
-        newEntries,
-        newSupersededEntries,
-        coverage,
-        sourceTableIds,
-        mappingDigest,
-        sourceSummary,
-        queryEntry);
+        entries, newEntries, coverage, sourceTableIds, mappingDigest, sourceSummary, queryEntry, newCopies);
+  }
+
+  /** Returns {@link #supersededCopies} once another load has taken this one's ID. */
+  private @Nullable Copies collectCopies() {
+    if (sourceTableIds == null) {
+      return supersededCopies;
+    }
+    Copies own = new Copies(sourceTableIds, requireNonNullElse(sourceSummary, SourceSummary.UNKNOWN));
+    Copies earlier = requireNonNullElse(supersededCopies, own);
+    return new Copies(
+        Stream.concat(earlier.sourceTableIds.stream(), sourceTableIds.stream()).distinct().toList(),
+        earlier.summary.mergeRemoved(own.summary));
   }
 
   public List<String> listSupersededEntries() {
@@ -170,7 +183,7 @@ public record LoadedFiles(
     if (previous.queryEntry != null && !successor.hasSameQuery(previous)) {
       superseded.add(previous.queryEntry);
     }
-    return successor.withEntries(successor.entries, String.join("", superseded));
+    return successor.withSuperseded(String.join("", superseded), previous.collectCopies());
   }
 
   /** Returns whether other content has taken the ID of {@code current} from this large query. */

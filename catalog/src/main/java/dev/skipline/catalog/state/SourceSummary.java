@@ -1,25 +1,56 @@
 package dev.skipline.catalog.state;
 
+import com.google.common.base.Splitter;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the tables that a load's queries have read, directly or through other copies, held at its
- * commit. It outlives those tables. A list is null if it is too long to store or cannot be
- * complete.
+ * What the tables that a load's queries have read, directly or through other copies, held at that
+ * time. It outlives those tables. A list is null if it is too long to store or cannot be complete.
  *
  * @param loadKeys the concatenated hashes of the IDs of their loads, and of the digests of their
  *     overwrites
- * @param entries the {@linkplain LoadedFiles entries} of all their inputs
- * @param deletedEntries those of the loads with deleted rows; empty if there was no such load
+ * @param entries the {@linkplain LoadedFiles entries} of the loads that had rows
+ * @param deletedEntries those of all loads with deleted rows; empty if there was no such load
  * @param firstTime the least event time of the load and its sources, in microseconds
+ * @param isSelective whether the load may lack all rows of some loads of {@code entries}
  */
 public record SourceSummary(
     @Nullable String loadKeys,
     @Nullable String entries,
     @Nullable String deletedEntries,
     @Nullable Long firstTime,
-    @Nullable Long lastTime) {
-  public static final SourceSummary UNKNOWN = new SourceSummary(null, null, null, null, null);
+    @Nullable Long lastTime,
+    boolean isSelective) {
+  public static final SourceSummary UNKNOWN = new SourceSummary(null, null, null, null, null, true);
+
+  /** A merged list may be longer only if one of its inputs is. */
+  private static final int MAX_MERGED_LENGTH = 64 << 10;
+
+  /** Returns the summary of two removed copies, whose load keys no longer matter. */
+  SourceSummary mergeRemoved(SourceSummary other) {
+    return new SourceSummary(
+        "",
+        mergeEntries(entries, other.entries),
+        mergeEntries(deletedEntries, other.deletedEntries),
+        Stream.of(firstTime, other.firstTime).filter(Objects::nonNull).min(Long::compare).orElse(null),
+        Stream.of(lastTime, other.lastTime).filter(Objects::nonNull).max(Long::compare).orElse(null),
+        isSelective && other.isSelective);
+  }
+
+  private static @Nullable String mergeEntries(@Nullable String first, @Nullable String second) {
+    if (first == null || second == null) {
+      return null;
+    }
+    String merged = String.join("", new LinkedHashSet<>(LoadedFiles.splitEntries(first + second)));
+    return merged.length() > Math.max(MAX_MERGED_LENGTH, Math.max(first.length(), second.length()))
+        ? null
+        : merged;
+  }
 
   long countCharacters() {
     return getLength(loadKeys) + getLength(entries) + getLength(deletedEntries);

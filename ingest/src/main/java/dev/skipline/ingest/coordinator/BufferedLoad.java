@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.storage.part.Table;
 import com.google.common.collect.Lists;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -103,8 +104,8 @@ final class BufferedLoad implements TableLoad {
   }
 
   @Override
-  public void addQuery(Set<Long> tableIds, String text) {
-    load.addQuery(tableIds, text);
+  public void addQuery(List<Table> tables, String text) {
+    load.addQuery(tables, text);
   }
 
   @Override

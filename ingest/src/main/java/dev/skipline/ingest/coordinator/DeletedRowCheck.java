@@ -79,7 +79,7 @@ final class DeletedRowCheck {
         unknownLoads.add(other);
       }
     }
-    unknownLoads.addAll(checkCopies(compared));
+    unknownLoads.addAll(checkCopies(SourceLoads.addSupersededCopies(compared)));
     if (!unknownLoads.isEmpty()) {
       throw createRefusal(
           unknownLoads.getFirst(),
@@ -125,9 +125,12 @@ final class DeletedRowCheck {
     return unknownCopies;
   }
 
-  /** A reused staging table is the source of many copies, which only their times tell apart. */
+  /** If the sources have other loads than the copied ones, only the times tell them apart. */
   private boolean mayLackRowsOfAnyFile(LoadRecord copy) {
-    return copy.hasDeletedRows() && (targets.contains(copy) || overlapsTimes(copy));
+    SourceSummary summary = requireNonNull(copy.findSourceSummary());
+    boolean listsCopiedFiles = summary.entries() != null && !summary.isSelective();
+    return copy.hasDeletedRows()
+        && (listsCopiedFiles || targets.contains(copy) || overlapsTimes(copy));
   }
 
   private boolean hidesDeletedFiles(LoadRecord source) {
@@ -193,7 +196,7 @@ final class DeletedRowCheck {
           || !other.loadId().equals(load.loadId());
     }
     // A query of the table itself sees no deleted row.
-    if (content.sourceTableIds().equals(List.of(commit.tableId())) && content.files().isEmpty()) {
+    if (content.listSourceTableIds().equals(List.of(commit.tableId())) && content.files().isEmpty()) {
       return true;
     }
     return isComparable

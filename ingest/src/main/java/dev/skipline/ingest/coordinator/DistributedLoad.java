@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.storage.part.Table;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -95,7 +96,7 @@ final class DistributedLoad implements CopyLoad {
   /** Whether every node that has read rows of another transaction has counted the blank ones. */
   private boolean membersCountBlankRows = true;
 
-  private final Set<Long> sourceTableIds = new TreeSet<>();
+  private final Map<Long, Set<Long>> sourceLoadNumbers = new TreeMap<>();
   private @Nullable String queryDigest;
   private boolean isRetry;
   private boolean hasInsertedRows;
@@ -180,8 +181,11 @@ final class DistributedLoad implements CopyLoad {
   }
 
   /** See {@link TableLoad#addQuery}. */
-  void addQuery(Set<Long> tableIds, String text) {
-    sourceTableIds.addAll(tableIds);
+  void addQuery(List<Table> tables, String text) {
+    for (Table table : tables) {
+      Set<Long> loadNumbers = sourceLoadNumbers.computeIfAbsent(table.schema().id(), _ -> new HashSet<>());
+      table.getParts(Projection.BASE_ID).streamParts().forEach(part -> loadNumbers.addAll(part.loadNumbers()));
+    }
     queryDigest = DigestingStream.hashStrings(List.of(requireNonNullElse(queryDigest, ""), text));
   }
 
@@ -545,7 +549,7 @@ final class DistributedLoad implements CopyLoad {
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
             hasInsertedRows,
             lastListedColumnId,
-            List.copyOf(sourceTableIds),
+            sourceLoadNumbers,
             queryDigest);
     DuplicateCheck duplicates =
         new DuplicateCheck(

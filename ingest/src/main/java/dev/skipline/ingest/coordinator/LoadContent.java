@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.Map;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadDigests;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param digests the content digests that a load of the same rows may have
  * @param hasInsertedRows whether one of {@code files} stands for the rows of INSERT statements
  * @param lastListedColumnId the greatest ID in the column list of a COPY; 0 if none has one
- * @param sourceTableIds the tables that its queries have read, in ascending order
+ * @param sourceLoadNumbers by the ID of each table that its queries have read, the loads with rows
  * @param queryDigest covers the text and parameters of those queries; null if there is none
  */
 record LoadContent(
@@ -38,7 +39,7 @@ record LoadContent(
     List<String> digests,
     boolean hasInsertedRows,
     int lastListedColumnId,
-    List<Long> sourceTableIds,
+    Map<Long, Set<Long>> sourceLoadNumbers,
     @Nullable String queryDigest) {
 
   /**
@@ -79,10 +80,14 @@ record LoadContent(
     return rowCount == load.rowCount();
   }
 
+  List<Long> listSourceTableIds() {
+    return sourceLoadNumbers.keySet().stream().sorted().toList();
+  }
+
   /** Returns whether each row is from one of {@link #files}, or was present in the table. */
   boolean isComparable(long tableId) {
     return coverage == Coverage.ALL_ROWS
-        || (coverage == Coverage.ALL_FILES && sourceTableIds.equals(List.of(tableId)));
+        || (coverage == Coverage.ALL_FILES && listSourceTableIds().equals(List.of(tableId)));
   }
 
   /**
@@ -146,7 +151,7 @@ record LoadContent(
         load.uniqueFile(),
         loadedFiles.withQueries(
             SourceSummaries.summarizeSources(
-                state, tableId, sourceTableIds, load.origin(), rows.rowCount()),
+                state, tableId, sourceLoadNumbers, load.origin(), rows.rowCount()),
             coverage == Coverage.ALL_FILES
                 ? LoadedFiles.formatEntry(queryDigest, rowDigest)
                 : null),
@@ -170,7 +175,7 @@ record LoadContent(
       return LoadedFiles.of(
           entries,
           files.size() > LoadedFiles.MAX_FILE_COUNT ? Coverage.PARTIAL : coverage,
-          sourceTableIds,
+          listSourceTableIds(),
           computeMappingDigest());
     }
     // Without a stored coverage, some entries could pass for all.

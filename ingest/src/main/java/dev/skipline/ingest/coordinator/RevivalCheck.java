@@ -78,7 +78,7 @@ final class RevivalCheck {
     }
     // A query may copy the rows of a load under the same ID.
     List<LoadRecord> copies =
-        original == null && content.sourceTableIds().isEmpty()
+        original == null && content.listSourceTableIds().isEmpty()
             ? SourceSummaries.findCopiesOfLoad(state, List.copyOf(loads.values()), load.loadId())
             : List.of();
     if (original != null || isReplacement || !copies.isEmpty()) {
@@ -97,7 +97,7 @@ final class RevivalCheck {
   private void checkNotExpired(
       Map<String, LoadRecord> loads, long tableId, RowExtent rows, boolean isReplacement) {
     List<FileDigest> files = content.listReadFiles();
-    if (files.isEmpty() && content.sourceTableIds().equals(List.of(tableId))) {
+    if (files.isEmpty() && content.listSourceTableIds().equals(List.of(tableId))) {
       return;
     }
     Stream<@Nullable RowExtent> fileRows =

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.stream.Stream;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -64,7 +65,15 @@ record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean ha
   /** Returns the unexpired load records of a live or restorable table, or null if it is gone. */
   static @Nullable List<LoadRecord> findLoads(CatalogState state, long tableId) {
     List<LoadRecord> loads = findAllLoads(state, tableId);
-    return loads == null ? null : loads.stream().filter(load -> !load.hasExpiredFiles()).toList();
+    return loads == null ? null : addSupersededCopies(loads.stream().filter(load -> !load.hasExpiredFiles()).toList());
+  }
+
+  /** Returns {@code loads} and their {@linkplain LoadRecord#describeSupersededCopies predecessors}. */
+  static List<LoadRecord> addSupersededCopies(List<LoadRecord> loads) {
+    return Stream.concat(
+            loads.stream(),
+            loads.stream().flatMap(load -> Stream.ofNullable(load.describeSupersededCopies())))
+        .toList();
   }
 
   private static @Nullable List<LoadRecord> findAllLoads(CatalogState state, long tableId) {

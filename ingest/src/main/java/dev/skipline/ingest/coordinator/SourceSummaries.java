@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
@@ -68,11 +69,15 @@ final class SourceSummaries {
     deletedEntries = new BoundedList(LoadedFiles.ENTRY_LENGTH, maxListLength);
   }
 
-  /** Returns the summary for a load of {@code rowCount} rows into the table {@code tableId}. */
+  /**
+   * Returns the summary for a load of {@code rowCount} rows into the table {@code tableId}.
+   *
+   * @param loadNumbersByTable the loads that had rows in each source when it was read
+   */
   static SourceSummary summarizeSources(
       CatalogState state,
       long tableId,
-      List<Long> sourceTableIds,
+      Map<Long, Set<Long>> loadNumbersByTable,
       @Nullable LoadOrigin origin,
       long rowCount) {
     long minLength =
@@ -80,12 +85,27 @@ final class SourceSummaries {
     SourceSummaries summary =
         new SourceSummaries(Math.min(MAX_LIST_LENGTH, minLength + rowCount / ROWS_PER_CHARACTER));
     summary.addTimes(origin);
-    for (long sourceId : sourceTableIds) {
+    boolean isSelective = false;
+    for (Map.Entry<Long, Set<Long>> source : loadNumbersByTable.entrySet()) {
+      long sourceId = source.getKey();
       List<LoadRecord> loads = SourceLoads.findLoads(state, sourceId);
       if (loads == null) {
         return SourceSummary.UNKNOWN;
       }
-      loads.forEach(load -> summary.addLoad(load, sourceId == tableId));
+      List<LoadRecord> readLoads =
+          loads.stream()
+              .filter(load -> source.getValue().contains(load.loadNumber()))
+              .toList();
+      // A load that was replaced since is among the superseded content of its ID.
+      boolean hasAllLoads = readLoads.size() == source.getValue().size();
+      (hasAllLoads ? readLoads : loads).forEach(load -> summary.addEntries(load, !hasAllLoads));
+      loads.forEach(load -> summary.addHistory(load, sourceId == tableId));
+      long sourceRowCount =
+          readLoads.stream().mapToLong(load -> load.rowCount() - load.countDeletedRows()).sum();
+      isSelective |=
+          !hasAllLoads
+              || (readLoads.size() > 1 && rowCount < sourceRowCount)
+              || readLoads.stream().map(LoadRecord::findSourceSummary).anyMatch(inner -> inner != null && inner.isSelective());
     }
     boolean hasTimes = summary.times.getCount() > 0;
     return new SourceSummary(
@@ -93,33 +113,46 @@ final class SourceSummaries {
         summary.entries.joinItems(),
         summary.deletedEntries.joinItems(),
         hasTimes ? summary.times.getMin() : null,
-        hasTimes ? summary.times.getMax() : null);
+        hasTimes ? summary.times.getMax() : null, isSelective);
+  }
+
+  private void addEntries(LoadRecord load, boolean includesSuperseded) {
+    LoadedFiles files = load.files();
+    entries.addItems(findOwnEntries(load));
+    if (includesSuperseded && files != null) {
+      entries.addItems(files.supersededEntries());
+    }
+    SourceSummary sources = load.findSourceSummary();
+    if (sources != null) {
+      entries.addItems(sources.entries());
+    }
+  }
+
+  private static @Nullable String findOwnEntries(LoadRecord load) {
+    LoadedFiles files = load.files();
+    return load.getCoverage() == LoadedFiles.Coverage.PARTIAL ? null : files == null ? "" : files.entries();
   }
 
   /**
    * @param isInSameTable whether the copy's table has {@code load}, which then shows its own
    *     deleted rows
    */
-  private void addLoad(LoadRecord load, boolean isInSameTable) {
-    LoadedFiles files = requireNonNullElse(load.files(), LoadedFiles.of(List.of()));
-    String ownEntries = load.getCoverage() == LoadedFiles.Coverage.PARTIAL ? null : files.entries();
+  private void addHistory(LoadRecord load, boolean isInSameTable) {
+    LoadedFiles files = load.files();
     listNames(load).forEach(name -> loadKeys.addItems(computeKey(name)));
-    entries.addItems(ownEntries);
-    entries.addItems(files.supersededEntries());
     addTimes(load.origin());
     SourceSummary sources = load.findSourceSummary();
     if (sources != null) {
       loadKeys.addItems(sources.loadKeys());
-      entries.addItems(sources.entries());
       addTimes(sources.firstTime(), sources.lastTime());
     }
     if (isInSameTable) {
       return;
     }
     if (load.hasDeletedRows()) {
-      deletedEntries.addItems(ownEntries);
+      deletedEntries.addItems(findOwnEntries(load));
     }
-    if (load.supersedesDeletedRows()) {
+    if (load.supersedesDeletedRows() && files != null) {
       deletedEntries.addItems(files.supersededEntries());
     }
     if (sources != null) {

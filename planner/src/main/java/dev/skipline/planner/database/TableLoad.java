@@ -1,5 +1,6 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.storage.part.Table;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.BatchCursor;
 import java.util.List;
@@ -14,11 +15,11 @@ public interface TableLoad extends CopyLoad {
   long appendRows(BatchCursor rows, List<Column> columns, QueryContext context);
 
   /**
-   * Records that the load's rows may be copies of rows of {@code tableIds}, which is not empty.
+   * Records that the load's rows may be copies of rows of {@code tables}, which is not empty.
    *
    * @param text the statement that reads them, and its parameters
    */
-  default void addQuery(Set<Long> tableIds, String text) {}
+  default void addQuery(List<Table> tables, String text) {}
 
   /** After the commit, returns whether an earlier one had inserted the same rows under its ID. */
   default boolean isRetriedInsert() {
