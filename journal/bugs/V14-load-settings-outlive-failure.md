@@ -18,6 +18,14 @@ Found by a model, as a tester of clients. Another confirmed the lead about skipp
 - **Fix.** If an implicit transaction has committed 100 to 256 inputs with load settings, a load that follows at once, outside a block and without a `SET`, fails with `55000`. The message names the committed part and says to turn autocommit off. The range covers pgjdbc, and the default pages of psqlODBC and psycopg2.
 - **Not chosen.** Derived IDs for the later pieces make a retry safe, but `DROP LOAD` and a replacement would miss them. Refusing the first piece before its commit would break drivers that send a whole batch before one Sync, such as psycopg 3. Refusing only on a retry hides the mistake until a failure.
 - **Test.** `RequestOutcomeTest.refusesRemainderOfSplitBatchWithLoadId`, which failed before.
-- **Cost.** The first piece stays committed, as in PostgreSQL. A deliberate load without an ID right after such a batch needs `RESET skipline.load_id`. A client that commits each statement alone, or pages of another size, is not recognized.
+- **Cost.** The first piece stays committed, as in PostgreSQL. A deliberate load without an ID right after such a batch needs `RESET skipline.load_id`.
+
+## Pages of any size
+
+- **Symptom.** With pages of fewer than 100 or more than 256 statements, the retry of a batch doubled all pages but the first.
+- **Fix.** The first page of a retry repeats a committed load, or else no later page was ever sent. After such a repetition in autocommit, the session refuses autocommit loads of that table without an ID, until the load ID is set or reset.
+- **Wrong guess.** The first version lasted for one transaction, like the rule above, and let a later page through.
+- **Test.** `RequestOutcomeTest.retryOfBatchInSmallPagesDoublesNoRow`, which was an expected failure.
+- **Remaining.** A batch in autocommit is not atomic, as in PostgreSQL: its first page commits before the broker can know of a second (`splitBatchCommitsAllRowsOrNone`).
 
 **Cases.** `clients/bind_failure_keeps_load_settings`, `clients/autocommit_jdbc_batch_retry_doubles_rows`, and the tester's `skipped_insert_keeps_load_settings`.

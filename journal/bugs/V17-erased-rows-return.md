@@ -46,5 +46,42 @@ A model found these as a tester, on processes.
 | A copy with deleted rows was compared with its sources' files only while it was live | Fixed for a copy whose times overlap the new load. `overwriteRevivesNoRowOfADroppedCopy`. The first version compared all copies, and so refused the overwrite of another day behind a reused staging table. |
 | Once the source of a copy is purged, nothing shows that it had deleted rows | Open: `overwriteOfACopyRevivesNoRowAfterItsSourceIsPurged` is an expected failure. Refusing every overwrite of such a copy would stop corrections in each swapped table. The copy must store whether its sources had deleted rows. |
 
-The tester's scripts show the first two without the fix; the tests were not run without it. Seen once each and not repeated: an overwrite revived a `COPY` of 0.2.0 that was erased and dropped; a self-replacement before
-`finalize-upgrade` forgot a `DELETE`; a rerun doubled rows after `backup restore --table` of a swapped table into another cluster; and after a swap, the rerun of an overwrite without an ID removed later rows.
+The tester's scripts show the first two without the fix; the tests were not run without it. The second attempt below closes what this table leaves open.
+
+## Second attempt: copies
+
+**Cause.** A copy named its source tables, and every check read their records. Purging the source, ending a session's temporary table, or restoring the copy into another
+cluster removed the evidence, and its absence counted as "no deleted rows". A load ID of the source was unknown in the copy, so a retry after a swap counted as a deliberate load.
+
+**Fix.** The copy stores a `SourceSummary` at its commit: hashes of the sources' load IDs and overwrites, the entries of the loads that its snapshot had, and the entries of the loads with
+deleted rows. A list that exceeds a budget proportional to the copy is null, which means "unknown", never "none". The checks then read the sources while they exist, and afterwards refuse
+a replacing or overwriting file within the sources' times. An ID of a source is a known ID: it gets the check for deleted rows, and 23505 if the copy has rows of its main day.
+
+| Option | Why not |
+|---|---|
+| Only a flag for "the sources had deleted rows" | One `DELETE` would end all overwrites of a swapped table. It is what remains when the list is too long. |
+| Lists of any length | An hourly `INSERT … SELECT` from a year of loads would store 114 KiB of IDs each time, and megabytes after an erasure. |
+| Keep a purged table's records while a copy names it | It covers neither temporary tables nor backups, and dropping a table would no longer free its records. |
+| Refuse a source's ID on any day | A copy of the old days, followed by the newer files under their old IDs, is a usual migration. |
+
+**The four leads.** Each follows from the code.
+
+| Lead | Cause | Fix and test |
+|---|---|---|
+| An overwrite revived a `COPY` of 0.2.0 that was erased and dropped | Only live loads counted as incomparable. | A removed one counts for files of its days. `CompatibilityConflicts` |
+| A self-replacement before `finalize-upgrade` forgot a `DELETE` | The mark of superseded deletions needs feature level 6. | Refused with `0A000` until then. An old erasure also marks an ID whose first load precedes it. `CompatibilityConflicts` |
+| A rerun doubled rows after `backup restore --table` into another cluster | The source's table ID meant another table there. | The restore replaces such IDs. `BackupStateTest.restoredCopyNamesNoOtherTableAsItsSource` |
+| After a swap, the rerun of an overwrite without an ID removed later rows | Only the table's own digests counted. | The summary has the digests of overwrites. `copyWithoutDeletedRowsAcceptsOverwritesButNoRerunOfOne` |
+
+**Found meanwhile** by a model, as a tester: a copy that was replaced under its own ID lost its sources, and a copy that shifted its times was not compared; one late row made the times
+of a reused staging table overlap another day. The ID's record now keeps the merged summary of its earlier copies. Times were only a substitute for knowing which loads a copy had read,
+so they now apply only to a copy with fewer rows than several loads that it read, or without a list.
+
+**Tests.** In `RevivalTest`: `noRetryOrReplacementRevivesRowsAfterSwap` (five kinds of swap), `replacedCopyKeepsRefusingItsStagedFile`, and against wrong refusals
+`partialCopyAcceptsTheOtherLoadsUnderTheirIds` and `deletionInACopyAllowsOverwritesOfOtherDays`.
+
+**Cost.** Each `INSERT … SELECT` walks the parts and load records of its sources once (not timed). In production, an erasure touches more files than a list holds, so a swapped table whose source is
+purged refuses overwrites of the copied days; `DELETE` and a load under a new ID still correct them.
+
+**Remaining.** Nothing shows a `DELETE` in a load that 0.2.0 itself has replaced under the same ID, or the sources of a copy made before `finalize-upgrade`. A copy that both filters several loads and
+shifts their times is compared only while it is replaced or overwritten. Once the sources are gone, a copy without the list of IDs accepts a plain retry under one of them.

@@ -15,7 +15,11 @@ A large query is refused under a removed ID. So is a `COPY` of the same bytes th
 The stored digest is unchanged, so old and new brokers recognize each other's loads. The retry of an `INSERT` without entries is encoded with the columns that the table had then; if one was dropped since, it is refused.
 
 **Not chosen.** A new digest: an old broker could not repeat it during an upgrade. Hashing large results on the storage nodes: it costs every large copy a pass, for retries that the manual says fail.
-A large query that replaces its own live ID therefore still wins over a later one, unless rows were deleted.
+
+**A large query that replaces its own ID** undid a later replacement when it was retried. Its record now has an entry of the statements' text and parameters, and of the result's row count and times.
+The load is refused if that entry was superseded, unless the current load is from the same statement: a refresh reads newer rows, and its row count may well return to an earlier one.
+The text alone would end a refresh job for good after one manual correction. A retry whose source has changed the count or the times is new content, as for a small query.
+`lateRetryOfLargeQueryDoesNotUndoLaterReplacement` was an expected failure, and now has the later replacement on four routes.
 
 **Wrong guess.** The first version never matched by entries after an overwrite, since a resend shrinks the row count. Only an overwrite older than the record does that; the seeded test showed it.
 

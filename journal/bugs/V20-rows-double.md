@@ -14,7 +14,10 @@
 **Not chosen.** Marking a load when it is restored: it misses an overwrite that is itself dropped at that moment. Copying the entries into the new table: a year of hourly loads has millions.
 Refusing every file near the days of a copy: the first hourly load after a swap would fail. That applies only once the old table is purged, and only to files that begin before the copy's last event.
 
-**Remaining.** A file that 0.2.0 loaded under `hour=09` is not recognized under `hour=9`; the other direction is. A copy made before feature level 6 names no source.
+A record of 0.2.0 has only the entry of the spelling that it saw. In a table with such a record, a file is therefore also looked up with its numbers padded: some to two digits, or all to one width
+of up to six. Those entries are not stored. `paddedPartitionValueOfEarlierReleaseIsRecognized` was an expected failure.
+
+**Remaining.** Other spellings that 0.2.0 saw, such as `day=20270108`, are not recognized under the usual one. A copy made before feature level 6 names no source, so it refuses a file near its days that has no load ID.
 
 **Tests.** In `RevivalTest`, `resendOmitsARangeThatWasOverwrittenWhileItsLoadWasDropped`, `spellingOfAPartitionValueDoesNotMakeAFileNew` and the seeded test failed on 906d618a.
 `copyOfATableKeepsRecognizingItsFiles` has the swap, and `UnrecognizedRerunTest` the partial records.
