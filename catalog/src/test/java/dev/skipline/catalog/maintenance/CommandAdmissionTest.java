@@ -193,6 +193,21 @@ class CommandAdmissionTest {
     submitCommand(createExpiry(today - 4)).getValueOrThrow();
   }
 
+  /** An expected failure of V8: the removal's copies of the records count toward the total. */
+  @Test
+  void truncationOfAFullTableStillBlocksOtherTablesUntilItIsPurged() throws Exception {
+    for (int index = 0; index < 7; index++) {
+      commitLoad("calls", "load_" + index).getValueOrThrow();
+    }
+    long tableId = state.tables().get("calls").schema().id();
+    changeSchema(new SchemaChange.TruncateTable(tableId, state.loadVersion())).getValueOrThrow();
+    assertThat(commitLoad("towers", "first").errorState())
+        .as("if this is null, V8 is fixed: expect that, and edit docs/known-issues.md")
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    changeSchema(new SchemaChange.PurgeRemoval(state.retained().removals().firstKey()));
+    commitLoad("towers", "first").getValueOrThrow();
+  }
+
   private static int getToday() {
     return (int) LocalDate.now(ZoneOffset.UTC).toEpochDay();
   }
