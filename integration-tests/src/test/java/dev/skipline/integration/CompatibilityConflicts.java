@@ -2,12 +2,12 @@ package dev.skipline.integration;
 
 import static dev.skipline.integration.KnownIssues.copyText;
 import static dev.skipline.integration.KnownIssues.findSqlState;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.integration.ConflictPair.Change;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Conflicts at feature level 5, where only brokers can apply the whole rule. */
@@ -41,7 +41,8 @@ final class CompatibilityConflicts {
           "SET skipline.distribution = always; SET skipline.load_id = 'a'; INSERT INTO unlisted TABLE staged");
       cluster.executeSql("DELETE FROM unlisted WHERE id = 1 WITH PURGE");
       cluster.executeSql("ALTER TABLE unlisted DROP LOAD 'a'");
-      String overwrite = "COPY unlisted FROM STDIN (FORMAT csv, REPLACE_START '2026-01-01', REPLACE_END '2026-02-01')";
+      String overwrite =
+          "COPY unlisted FROM STDIN (FORMAT csv, REPLACE_START '2026-01-01', REPLACE_END '2026-02-01')";
       String overwriteState = findSqlState(() -> copyText(connection, overwrite, rows));
       copyText(connection, overwrite, "2026-01-02,3\n");
 
@@ -50,8 +51,12 @@ final class CompatibilityConflicts {
       cluster.executeSql("DELETE FROM staged WHERE id = 4");
       List<String> states = new ArrayList<>(Collections.singletonList(overwriteState));
       for (String loadId : List.of("a", "b")) {
-        TestCluster.executeSql(connection, "SET skipline.load_id = '" + loadId + "'; SET skipline.replace_load_id = 'a'");
-        states.add(findSqlState(() -> copyText(connection, "COPY staged FROM STDIN (FORMAT csv)", "2026-01-03,5\n")));
+        TestCluster.executeSql(
+            connection,
+            "SET skipline.load_id = '" + loadId + "'; SET skipline.replace_load_id = 'a'");
+        states.add(
+            findSqlState(() ->
+                copyText(connection, "COPY staged FROM STDIN (FORMAT csv)", "2026-01-03,5\n")));
       }
       assertThat(states).containsExactly("55000", "0A000", null);
     }

@@ -127,7 +127,9 @@ final class CompatibilityLoadRecords {
       assertThat(runLoad(cluster, schema + ".forgotten", "2020-01-01\n", "--load-id=b").errors())
           .contains("records have expired", "55000");
       // LoadedFiles.supersededCopies has the deleted file of the query's source.
-      assertThat(runLoad(cluster, schema + ".refreshed", "1\n2\n", "--load-id=b", "--replace=a").errors())
+      assertThat(
+              runLoad(cluster, schema + ".refreshed", "1\n2\n", "--load-id=b", "--replace=a")
+                  .errors())
           .contains("would bring back", "55000");
       assertThatThrownBy(() -> refreshTable(cluster, schema))
           .hasMessageContaining("was removed or replaced");

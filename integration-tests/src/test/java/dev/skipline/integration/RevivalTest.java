@@ -1,6 +1,5 @@
 package dev.skipline.integration;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.postgresql.PGConnection;
 
@@ -541,13 +541,15 @@ class RevivalTest {
       if (erasesFirst) {
         cluster.executeSql(erasure);
       }
-      assertThat(sendLoad(table, new Request(Route.COPY, OTHER, secondId, "a", false))).isEqualTo(SUCCESS);
+      assertThat(sendLoad(table, new Request(Route.COPY, OTHER, secondId, "a", false)))
+          .isEqualTo(SUCCESS);
       if (!erasesFirst) {
         cluster.executeSql(erasure);
       }
       assertThat(sendLoad(table, new Request(Route.COPY, List.of(FIRST), thirdId, secondId, false)))
           .isEqualTo("55000");
-      assertThat(sendLoad(table, new Request(Route.COPY, List.of(SECOND), thirdId, secondId, false)))
+      assertThat(
+              sendLoad(table, new Request(Route.COPY, List.of(SECOND), thirdId, secondId, false)))
           .isEqualTo(SUCCESS);
     }
   }

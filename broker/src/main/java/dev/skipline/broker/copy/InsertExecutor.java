@@ -1,6 +1,5 @@
 package dev.skipline.broker.copy;
 
-import dev.skipline.storage.part.Table;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.broker.definition.DefinitionExecutor;
@@ -30,8 +29,8 @@ import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.QueryBody;
 import dev.skipline.sql.SqlStatement;
 import dev.skipline.sql.TypeName;
+import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -145,7 +144,8 @@ public record InsertExecutor(
         processor.getSnapshot().getTables().values().stream()
             .filter(table -> tableIds.contains(table.schema().id()))
             .toList();
-    tables.forEach(table -> statement.getDatabase().recordCopy(table.schema(), processor.getSnapshot()));
+    tables.forEach(
+        table -> statement.getDatabase().recordCopy(table.schema(), processor.getSnapshot()));
     List<String> parameterTexts =
         parameters.stream()
             .map(parameter -> {
@@ -153,8 +153,7 @@ public record InsertExecutor(
               return value == null ? "" : "=" + TextFormat.UTC.formatValue(parameter.type(), value);
             })
             .toList();
-    return new Sources(
- tables, statement.createRecord(null, List.of()).text() + parameterTexts);
+    return new Sources(tables, statement.createRecord(null, List.of()).text() + parameterTexts);
   }
 
   private long appendQueryRows(

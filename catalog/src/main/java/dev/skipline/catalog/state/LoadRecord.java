@@ -228,13 +228,29 @@ public record LoadRecord(
     }
     SourceSummary summary = copies.summary();
     return new LoadRecord(
-        loadId, 0, LoadDigests.sumDigests(List.of()), loadVersion, Long.MAX_VALUE, 0, commitTimeMillis, List.of(), true,
-        0, List.of(), false, null,
+        loadId,
+        0,
+        LoadDigests.sumDigests(List.of()),
+        loadVersion,
+        Long.MAX_VALUE,
+        0,
+        commitTimeMillis,
+        List.of(),
+        true,
+        0,
+        List.of(),
+        false,
+        null,
         new LoadOrigin(null, summary.firstTime(), summary.lastTime(), 0, ""),
-        0, null, List.of(), Map.of(),
+        0,
+        null,
+        List.of(),
+        Map.of(),
         LoadedFiles.of(List.of(), LoadedFiles.Coverage.ALL_FILES, copies.sourceTableIds(), null)
             .withQueries(summary, null),
-        supersedesDeletedRows() ? OverwriteHistory.EMPTY.recordDeletion(0, 0, List.of(), Set.of()) : null);
+        supersedesDeletedRows()
+            ? OverwriteHistory.EMPTY.recordDeletion(0, 0, List.of(), Set.of())
+            : null);
   }
 
   /** Returns this record after an erasure that may have covered an earlier load with its ID. */

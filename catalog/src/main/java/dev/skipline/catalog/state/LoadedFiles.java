@@ -1,8 +1,7 @@
 package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -10,6 +9,8 @@ import dev.skipline.core.codec.Tag;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ public record LoadedFiles(
     @Nullable String mappingDigest,
     @Nullable SourceSummary sourceSummary,
     @Nullable String queryEntry,
- @Nullable Copies supersededCopies) {
+    @Nullable Copies supersededCopies) {
   /** What the queries of several loads have read. */
   public record Copies(List<Long> sourceTableIds, SourceSummary summary) {}
 
@@ -84,18 +85,32 @@ public record LoadedFiles(
         "",
         coverage,
         sourceTableIds.isEmpty() ? null : sourceTableIds,
-        mappingDigest, null, null, null);
+        mappingDigest,
+        null,
+        null,
+        null);
   }
 
   public LoadedFiles withQueries(@Nullable SourceSummary summary, @Nullable String entry) {
     return new LoadedFiles(
-        entries, supersededEntries, coverage, sourceTableIds, mappingDigest, summary, entry, supersededCopies);
+        entries,
+        supersededEntries,
+        coverage,
+        sourceTableIds,
+        mappingDigest,
+        summary,
+        entry,
+        supersededCopies);
   }
 
   /** Returns the record for a restored table, in whose cluster other IDs may mean other tables. */
   LoadedFiles replaceTableId(long oldTableId, long newTableId) {
     UnaryOperator<List<Long>> replaceIds =
-        ids -> ids.stream().map(id -> id == oldTableId ? newTableId : UNKNOWN_TABLE_ID).distinct().toList();
+        ids ->
+            ids.stream()
+                .map(id -> id == oldTableId ? newTableId : UNKNOWN_TABLE_ID)
+                .distinct()
+                .toList();
     return new LoadedFiles(
         entries,
         supersededEntries,
@@ -106,7 +121,8 @@ public record LoadedFiles(
         queryEntry,
         supersededCopies == null
             ? null
-            : new Copies(replaceIds.apply(supersededCopies.sourceTableIds), supersededCopies.summary));
+            : new Copies(
+                replaceIds.apply(supersededCopies.sourceTableIds), supersededCopies.summary));
   }
 
   /** Returns the length of its lists of entries and keys. */
@@ -114,7 +130,10 @@ public record LoadedFiles(
     return (long) entries.length()
         + supersededEntries.length()
         + (sourceSummary == null ? 0 : sourceSummary.countCharacters())
- + (supersededCopies == null ? 0 : supersededCopies.summary.countCharacters() + (long) Long.BYTES * supersededCopies.sourceTableIds.size());
+        + (supersededCopies == null
+            ? 0
+            : supersededCopies.summary.countCharacters()
+                + (long) Long.BYTES * supersededCopies.sourceTableIds.size());
   }
 
   int countEntries() {
@@ -141,7 +160,14 @@ public record LoadedFiles(
 
   private LoadedFiles withSuperseded(String newEntries, @Nullable Copies newCopies) {
     return new LoadedFiles(
-        entries, newEntries, coverage, sourceTableIds, mappingDigest, sourceSummary, queryEntry, newCopies);
+        entries,
+        newEntries,
+        coverage,
+        sourceTableIds,
+        mappingDigest,
+        sourceSummary,
+        queryEntry,
+        newCopies);
   }
 
   /** Returns {@link #supersededCopies} once another load has taken this one's ID. */
@@ -149,7 +175,8 @@ public record LoadedFiles(
     if (sourceTableIds == null) {
       return supersededCopies;
     }
-    Copies own = new Copies(sourceTableIds, requireNonNullElse(sourceSummary, SourceSummary.UNKNOWN));
+    Copies own =
+        new Copies(sourceTableIds, requireNonNullElse(sourceSummary, SourceSummary.UNKNOWN));
     Copies earlier = requireNonNullElse(supersededCopies, own);
     return new Copies(
         Stream.concat(earlier.sourceTableIds.stream(), sourceTableIds.stream()).distinct().toList(),

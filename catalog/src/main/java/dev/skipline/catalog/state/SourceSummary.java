@@ -1,10 +1,7 @@
 package dev.skipline.catalog.state;
 
-import com.google.common.base.Splitter;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +34,14 @@ public record SourceSummary(
         "",
         mergeEntries(entries, other.entries),
         mergeEntries(deletedEntries, other.deletedEntries),
-        Stream.of(firstTime, other.firstTime).filter(Objects::nonNull).min(Long::compare).orElse(null),
-        Stream.of(lastTime, other.lastTime).filter(Objects::nonNull).max(Long::compare).orElse(null),
+        Stream.of(firstTime, other.firstTime)
+            .filter(Objects::nonNull)
+            .min(Long::compare)
+            .orElse(null),
+        Stream.of(lastTime, other.lastTime)
+            .filter(Objects::nonNull)
+            .max(Long::compare)
+            .orElse(null),
         isSelective && other.isSelective);
   }
 

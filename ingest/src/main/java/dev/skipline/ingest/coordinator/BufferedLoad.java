@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.storage.part.Table;
 import com.google.common.collect.Lists;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -14,11 +13,11 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableLoad;
+import dev.skipline.storage.part.Table;
 import dev.skipline.worker.read.HeldRows;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the rows of INSERT statements to a {@link DistributedLoad}, many of them per input. */

@@ -196,7 +196,8 @@ final class DeletedRowCheck {
           || !other.loadId().equals(load.loadId());
     }
     // A query of the table itself sees no deleted row.
-    if (content.listSourceTableIds().equals(List.of(commit.tableId())) && content.files().isEmpty()) {
+    if (content.listSourceTableIds().equals(List.of(commit.tableId()))
+        && content.files().isEmpty()) {
       return true;
     }
     return isComparable

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.storage.part.Table;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -36,6 +35,7 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
 import dev.skipline.worker.read.HeldRows;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +46,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -183,8 +182,12 @@ final class DistributedLoad implements CopyLoad {
   /** See {@link TableLoad#addQuery}. */
   void addQuery(List<Table> tables, String text) {
     for (Table table : tables) {
-      Set<Long> loadNumbers = sourceLoadNumbers.computeIfAbsent(table.schema().id(), _ -> new HashSet<>());
-      table.getParts(Projection.BASE_ID).streamParts().forEach(part -> loadNumbers.addAll(part.loadNumbers()));
+      Set<Long> loadNumbers =
+          sourceLoadNumbers.computeIfAbsent(table.schema().id(), _ -> new HashSet<>());
+      table
+          .getParts(Projection.BASE_ID)
+          .streamParts()
+          .forEach(part -> loadNumbers.addAll(part.loadNumbers()));
     }
     queryDigest = DigestingStream.hashStrings(List.of(requireNonNullElse(queryDigest, ""), text));
   }

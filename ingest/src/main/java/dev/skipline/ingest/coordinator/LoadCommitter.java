@@ -98,7 +98,8 @@ final class LoadCommitter {
 
   /** The main day of the result is a stray day only if all rows are stray. */
   private static RowExtent measureRows(List<Part> loadParts) {
-    List<Part> baseParts = loadParts.stream().filter(part -> part.projectionId() == Projection.BASE_ID).toList();
+    List<Part> baseParts =
+        loadParts.stream().filter(part -> part.projectionId() == Projection.BASE_ID).toList();
     Map<Integer, Long> rowCountsByDay =
         baseParts.stream()
             .collect(Collectors.groupingBy(Part::day, Collectors.summingLong(Part::rowCount)));

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.Map;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadDigests;
@@ -16,6 +15,7 @@ import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.stream.Stream;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,10 +65,14 @@ record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean ha
   /** Returns the unexpired load records of a live or restorable table, or null if it is gone. */
   static @Nullable List<LoadRecord> findLoads(CatalogState state, long tableId) {
     List<LoadRecord> loads = findAllLoads(state, tableId);
-    return loads == null ? null : addSupersededCopies(loads.stream().filter(load -> !load.hasExpiredFiles()).toList());
+    return loads == null
+        ? null
+        : addSupersededCopies(loads.stream().filter(load -> !load.hasExpiredFiles()).toList());
   }
 
-  /** Returns {@code loads} and their {@linkplain LoadRecord#describeSupersededCopies predecessors}. */
+  /**
+   * Returns {@code loads} and their {@linkplain LoadRecord#describeSupersededCopies predecessors}.
+   */
   static List<LoadRecord> addSupersededCopies(List<LoadRecord> loads) {
     return Stream.concat(
             loads.stream(),

@@ -1,8 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import java.util.Map;
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.skipline.catalog.state.CatalogState;
@@ -15,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -93,9 +91,7 @@ final class SourceSummaries {
         return SourceSummary.UNKNOWN;
       }
       List<LoadRecord> readLoads =
-          loads.stream()
-              .filter(load -> source.getValue().contains(load.loadNumber()))
-              .toList();
+          loads.stream().filter(load -> source.getValue().contains(load.loadNumber())).toList();
       // A load that was replaced since is among the superseded content of its ID.
       boolean hasAllLoads = readLoads.size() == source.getValue().size();
       (hasAllLoads ? readLoads : loads).forEach(load -> summary.addEntries(load, !hasAllLoads));
@@ -105,7 +101,9 @@ final class SourceSummaries {
       isSelective |=
           !hasAllLoads
               || (readLoads.size() > 1 && rowCount < sourceRowCount)
-              || readLoads.stream().map(LoadRecord::findSourceSummary).anyMatch(inner -> inner != null && inner.isSelective());
+              || readLoads.stream()
+                  .map(LoadRecord::findSourceSummary)
+                  .anyMatch(inner -> inner != null && inner.isSelective());
     }
     boolean hasTimes = summary.times.getCount() > 0;
     return new SourceSummary(
@@ -113,7 +111,8 @@ final class SourceSummaries {
         summary.entries.joinItems(),
         summary.deletedEntries.joinItems(),
         hasTimes ? summary.times.getMin() : null,
-        hasTimes ? summary.times.getMax() : null, isSelective);
+        hasTimes ? summary.times.getMax() : null,
+        isSelective);
   }
 
   private void addEntries(LoadRecord load, boolean includesSuperseded) {
@@ -130,7 +129,9 @@ final class SourceSummaries {
 
   private static @Nullable String findOwnEntries(LoadRecord load) {
     LoadedFiles files = load.files();
-    return load.getCoverage() == LoadedFiles.Coverage.PARTIAL ? null : files == null ? "" : files.entries();
+    return load.getCoverage() == LoadedFiles.Coverage.PARTIAL
+        ? null
+        : files == null ? "" : files.entries();
   }
 
   /**

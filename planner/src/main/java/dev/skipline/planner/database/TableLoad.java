@@ -1,10 +1,9 @@
 package dev.skipline.planner.database;
 
-import dev.skipline.storage.part.Table;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.storage.part.Table;
 import java.util.List;
-import java.util.Set;
 
 /** An open load that also takes the rows of queries. */
 public interface TableLoad extends CopyLoad {
