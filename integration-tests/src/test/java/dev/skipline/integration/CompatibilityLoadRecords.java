@@ -68,7 +68,8 @@ final class CompatibilityLoadRecords {
         "CREATE TABLE %1$s.swapped AS TABLE %1$s.dropped; DROP TABLE %1$s.dropped"
             .formatted(schema));
     String query =
-        "SELECT removal_id FROM system.removals WHERE table_name = '%s.dropped' AND cause = 'drop_table'".formatted(schema);
+        "SELECT removal_id FROM system.removals WHERE table_name = '%s.dropped' AND cause = 'drop_table'"
+            .formatted(schema);
     cluster.executeSql("PURGE REMOVAL " + cluster.queryRows(query).getFirst());
   }
 
