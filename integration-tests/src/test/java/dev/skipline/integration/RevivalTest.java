@@ -65,7 +65,7 @@ class RevivalTest {
 
   @TempDir Path directory;
 
-  private enum Route {
+  enum Route {
     COMMAND,
     COPY,
     INSERT,
@@ -426,7 +426,7 @@ class RevivalTest {
   }
 
   /** How a table is replaced by a copy of its rows. */
-  private enum Swap {
+  enum Swap {
     KEEPING_SOURCE,
     PURGING_SOURCE,
     /** The source has more files than the copy lists. */
@@ -474,9 +474,11 @@ class RevivalTest {
     checkLoad(scenario, Request.of(Route.INSERT, OTHER, "i"), rows, softly, "23505");
     checkLoad(scenario, new Request(Route.INSERT, OTHER, "i", "i", false), rows, softly, "23505");
 
+    int nextId = 2000;
     // The job continues with late rows of the copy's days, and a new ID stays deliberate.
     for (Route route : List.of(Route.COMMAND, Route.COPY, Route.INSERT)) {
-      Input next = new Input(2000 + 100 * route.ordinal(), TODAY.plusDays(1), "next");
+      Input next = new Input(nextId, TODAY.plusDays(1), "next");
+      nextId += 100;
       String loadId = route.name();
       softly
           .assertThat(sendLoad(table, new Request(route, List.of(next), loadId, loadId, false)))
