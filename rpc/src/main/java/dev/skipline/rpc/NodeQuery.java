@@ -65,6 +65,10 @@ final class NodeQuery implements MemoryHolder {
     return tasks.contains(task);
   }
 
+  boolean isNarrow() {
+    return tasks.stream().allMatch(NodeTask::isNarrow);
+  }
+
   Optional<ResourceAccount> findRunningAccount() {
     return tasks.stream()
         .filter(NodeTask::isRunning)

@@ -35,6 +35,11 @@ public final class NodeTask implements AutoCloseable {
     return context.queryId();
   }
 
+  /** Returns {@link TaskContext#isNarrow}. */
+  boolean isNarrow() {
+    return context.isNarrow();
+  }
+
   public ResourceAccount getAccount() {
     return account;
   }

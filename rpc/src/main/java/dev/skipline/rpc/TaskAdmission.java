@@ -100,7 +100,10 @@ final class TaskAdmission {
     return share;
   }
 
-  /** Completes once a large request is charged to its task. Requests wait in arrival order. */
+  /**
+   * Completes once a large request is charged to its task. Requests wait in arrival order, except
+   * that those of narrow statements wait only for each other.
+   */
   synchronized CompletableFuture<Empty> admitLargeRequest(NodeTask task, long bytes) {
     Waiter waiter = new Waiter(task, bytes, System.nanoTime(), new CompletableFuture<>());
     waiters.add(waiter);
@@ -114,17 +117,19 @@ final class TaskAdmission {
   }
 
   private void admitWaiters() {
-    boolean isFirst = true;
+    boolean hasWaiter = false;
+    boolean hasNarrowWaiter = false;
     for (var iterator = waiters.iterator(); iterator.hasNext(); ) {
       Waiter waiter = iterator.next();
       try {
         waiter.task.getCancellation().throwIfCanceled();
-        if (isFirst && tryCharge(waiter)) {
+        if (!(waiter.task.isNarrow() ? hasNarrowWaiter : hasWaiter) && tryCharge(waiter)) {
           waiter.admission.complete(Empty.INSTANCE);
         } else if (System.nanoTime() - waiter.startNanos > MAX_WAIT.toNanos()) {
           throw createOverloadError(waiter.bytes);
         } else {
-          isFirst = false;
+          hasWaiter = true;
+          hasNarrowWaiter |= waiter.task.isNarrow();
           continue;
         }
       } catch (SqlException failure) {
@@ -145,8 +150,8 @@ final class TaskAdmission {
   }
 
   /**
-   * Admits a request only while other active queries hold at most half of the pool. The rest is for
-   * their work, which would otherwise fail late.
+   * Admits a request only while the other queries that need not yield to it hold at most half of the
+   * pool. The rest is for their work, which would otherwise fail late.
    */
   private boolean tryCharge(Waiter waiter) {
     long otherBytes = pool.getReservedBytes();
@@ -154,7 +159,7 @@ final class TaskAdmission {
       if (otherBytes <= pool.getLimitBytes() / 2) {
         break;
       }
-      otherBytes -= query.hasTask(waiter.task) || query.isIdle() ? query.getReservedBytes() : 0;
+      otherBytes -= query.hasTask(waiter.task) || mustYield(query, waiter) ? query.getReservedBytes() : 0;
     }
     if (waiter.bytes <= taskLimitBytes && otherBytes > pool.getLimitBytes() / 2) {
       return false;
@@ -163,10 +168,15 @@ final class TaskAdmission {
       return true;
     }
     queries.values().stream()
-        .filter(query -> query.isIdle() && !query.hasTask(waiter.task))
+        .filter(query -> mustYield(query, waiter) && !query.hasTask(waiter.task))
+        .filter(query -> query.isIdle() || query.getReservedBytes() > waiter.bytes)
         .max(Comparator.comparingLong(NodeQuery::getReservedBytes))
         .ifPresent(query -> query.revokeMemory(waiter.bytes, createOverloadError(waiter.bytes)));
     return false;
+  }
+
+  private static boolean mustYield(NodeQuery query, Waiter waiter) {
+    return query.isIdle() || (waiter.task.isNarrow() && !query.isNarrow());
   }
 
   SqlException createOverloadError(long bytes) {

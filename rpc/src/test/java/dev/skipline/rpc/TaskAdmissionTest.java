@@ -106,6 +106,40 @@ class TaskAdmissionTest {
   }
 
   @Test
+  void largeRequestOfANarrowStatementTakesMemoryFromLongOnes() throws Exception {
+    CompletableFuture<byte[]> largest = sendTask(0);
+    awaitStart().task.getMemory().reserveBytes(29L * MEBIBYTE);
+    CompletableFuture<byte[]> smaller = sendTask(0);
+    awaitStart().task.getMemory().reserveBytes(10L * MEBIBYTE);
+    var _ = sendTask(MEBIBYTE);
+
+    CompletableFuture<byte[]> narrow =
+        client.callTask(
+            address,
+            TaskRequest.encode(TASK, new byte[MEBIBYTE]),
+            new TaskContext(
+                nextQueryId++,
+                WorkloadGroup.DEFAULT,
+                TaskContext.NO_DEADLINE,
+                SemanticsVersion.CURRENT,
+                0,
+                0,
+                true,
+                0),
+            TIMEOUT);
+    assertThat(largest).failsWithin(TIMEOUT);
+    for (int index = 0; index < 2; index++) {
+      StartedTask started = awaitStart();
+      if (started.task.isNarrow()) {
+        started.response.complete(new byte[1]);
+        break;
+      }
+    }
+    assertThat(narrow.get()).hasSize(1);
+    assertThat(smaller).isNotDone();
+  }
+
+  @Test
   void requestOverTheLimitIsNotRetryable() {
     assertFailure(sendTask(16 * MEBIBYTE), SqlState.OUT_OF_MEMORY);
   }

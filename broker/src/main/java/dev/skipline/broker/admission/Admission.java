@@ -107,14 +107,14 @@ public final class Admission {
     long nowNanos = System.nanoTime();
     boolean isOvertaken =
         waitNanos > MAX_WAIT_NANOS && nowNanos - refusalNanos < REFUSAL_EXPIRY_NANOS;
+    ClusterLoad cluster = source.getLoad();
     SqlException refusal =
-        work.arrivedDuringOverload || isOvertaken
-            ? work.findRefusal(usage, source.getLoad())
-            : null;
+        work.arrivedDuringOverload || isOvertaken ? work.findRefusal(usage, cluster) : null;
+    if (refusal != null && work.arrivedDuringOverload) {
+      refusalNanos = nowNanos;
+    }
+    refusal = refusal != null ? refusal : work.findCertainTimeout(cluster);
     if (refusal != null) {
-      if (work.arrivedDuringOverload) {
-        refusalNanos = nowNanos;
-      }
       work.context.cancel(refusal);
     }
   }
@@ -133,7 +133,7 @@ public final class Admission {
       long usedNanos = context.getUsedNanos();
       long cpuNanos = Math.max(expectedCpuNanos, context.getProjectedNanos());
       long sizeNanos = context.isNarrow() ? cpuNanos / TaskContext.NARROW_SIZE_DIVISOR : cpuNanos;
-      long wallNanos = cpuNanos / Math.ceilDiv(cluster.coreCount(), cluster.nodeCount());
+      long wallNanos = cpuNanos / cluster.getCoresPerNode();
       if (cpuNanos > COMMITTED_DIVISOR * usedNanos
           && (missesDeadline(wallNanos)
               || exceedsCutoffs(sizeNanos, cluster.cpuOverloads(), cluster))) {
@@ -146,6 +146,26 @@ public final class Admission {
         return createOverloadError("disk", diskNanos);
       }
       return null;
+    }
+
+    /**
+     * Returns an error if the rest that its requests' progress predicts would exceed its timeout
+     * even on all cores. The prediction can be wrong, so it applies only while others wait.
+     */
+    @Nullable SqlException findCertainTimeout(ClusterLoad cluster) {
+      long wallNanos =
+          (context.getProjectedNanos() - context.getUsedNanos()) / cluster.getCoresPerNode();
+      long remainingMillis = context.getRemainingMillis();
+      return cluster.isOverloaded()
+              && !context.hasReturnedRows()
+              && wallNanos > Backlog.MIN_WAIT_NANOS
+              && wallNanos / 1e6 > remainingMillis
+          ? SqlException.of(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "the cluster is overloaded, and the statement needs its storage nodes for another %.0f ms, but times out in %d ms",
+              wallNanos / 1e6,
+              remainingMillis)
+          : null;
     }
 
     /** Returns whether it would time out even if it had the nodes to itself, with a margin. */

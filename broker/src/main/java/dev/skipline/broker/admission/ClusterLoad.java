@@ -21,6 +21,10 @@ public record ClusterLoad(
     return 2 * count > nodeCount;
   }
 
+  int getCoresPerNode() {
+    return Math.ceilDiv(coreCount, nodeCount);
+  }
+
   boolean isOverloaded() {
     return isMajority(cpuOverloads.size()) || isMajority(diskOverloads.size());
   }

@@ -18,11 +18,11 @@ import java.util.concurrent.CompletableFuture;
  * shares of a window. The caller synchronizes all calls and passes the time.
  */
 final class MemoryQueue {
-  /**
-   * A group's first ticket may exceed the window; nodes take the memory from the other groups. So
-   * may narrow statements, as long as their own charges fit the excess.
-   */
+  /** A group's first ticket may exceed the window; nodes take the memory from the other groups. */
   private static final double MAX_OVERDRAFT = 1.5;
+
+  /** Narrow statements wait only while their own charges exceed this share. */
+  private static final double NARROW_SHARE = 0.5;
 
   /** A ticket is queued as if it arrived later by this time for a charge of a whole window. */
   private static final double DELAY_NANOS_PER_CHARGE = 20e9;
@@ -77,10 +77,9 @@ final class MemoryQueue {
    * @param mustStart whether the statement holds other memory, so that waiting could deadlock
    */
   void addTicket(Ticket ticket, boolean mustStart) {
-    boolean mayOverdraw =
-        !groups.contains(ticket.group)
-            || (ticket.isNarrow && narrowCharge + ticket.charge <= MAX_OVERDRAFT - 1);
-    if (mustStart || (mayOverdraw && runningCharge + ticket.charge <= MAX_OVERDRAFT)) {
+    if (mustStart
+        || fitsNarrowShare(ticket)
+        || (!groups.contains(ticket.group) && runningCharge + ticket.charge <= MAX_OVERDRAFT)) {
       startTicket(ticket);
     } else if (waiters.stream().anyMatch(waiter -> provesOverload(waiter, ticket))) {
       throw createOverloadError();
@@ -92,8 +91,13 @@ final class MemoryQueue {
     admitWaiters();
   }
 
+  private boolean fitsNarrowShare(Ticket ticket) {
+    return ticket.isNarrow && narrowCharge + ticket.charge <= NARROW_SHARE + EPSILON;
+  }
+
   private boolean provesOverload(Ticket waiter, Ticket arrival) {
     return waiter.group.equals(arrival.group)
+        && (waiter.isNarrow || !arrival.isNarrow || arrival.charge > NARROW_SHARE)
         && arrival.arrivalNanos - waiter.arrivalNanos > burstNanos
         && ORDER.compare(waiter, arrival) <= 0;
   }
@@ -124,6 +128,13 @@ final class MemoryQueue {
   }
 
   private void admitWaiters() {
+    for (Ticket next : waiters.stream().filter(this::fitsNarrowShare).sorted(ORDER).toList()) {
+      if (fitsNarrowShare(next)) {
+        waiters.remove(next);
+        queue.removeIf(next::equals);
+        startTicket(next);
+      }
+    }
     for (Ticket next = queue.peek();
         next != null && runningCharge + next.charge <= 1 + EPSILON;
         next = queue.peek()) {

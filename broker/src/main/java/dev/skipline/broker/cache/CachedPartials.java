@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedPartials {
   /** A read waits for the entries of another that has at most so many times its rows. */
-  private static final int MAX_AWAITED_READ_RATIO = 2;
+  static final int MAX_AWAITED_READ_RATIO = 2;
 
   private final PartScanner scanner;
   private final QueryContext context;

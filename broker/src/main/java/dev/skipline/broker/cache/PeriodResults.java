@@ -132,16 +132,25 @@ public final class PeriodResults {
   private List<Batch> readPeriods(List<Period> periods, int keyIndex) {
     List<ResultCache.Entry> entries = new ArrayList<>();
     List<Batch> result = new ArrayList<>();
+    long rowCount =
+        periods.stream().mapToLong(period -> PartRead.sumRows(period.unit.reads())).sum();
     try {
-      periods.forEach(period -> entries.add(cache.acquireEntry(period.unit.key())));
+      periods.forEach(period -> entries.add(cache.acquireEntry(period.unit.key(), rowCount)));
       computeOwnedEntries(periods, entries, keyIndex, result);
     } finally {
       entries.forEach(entry -> entry.abandon(context));
     }
     LongDomain abandonedTimes = LongDomain.EMPTY;
     for (int index = 0; index < periods.size(); index++) {
+      ResultCache.Entry entry = entries.get(index);
+      if (entry.isOwned()) {
+        continue;
+      }
+      // Nodes serve a much longer series last, and under overload not at all.
       List<Batch> groups =
-          entries.get(index).isOwned() ? List.of() : entries.get(index).awaitResult(context);
+          entry.hasLargerOwner(CachedPartials.MAX_AWAITED_READ_RATIO * rowCount)
+              ? null
+              : entry.awaitResult(context);
       if (groups == null) {
         abandonedTimes = abandonedTimes.union(periods.get(index).coverage.times());
       } else {

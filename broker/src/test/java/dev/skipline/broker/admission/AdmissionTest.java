@@ -155,6 +155,25 @@ class AdmissionTest {
   }
 
   @Test
+  void runningStatementThatCannotMeetItsTimeoutIsStoppedOnlyWhileOthersWait() {
+    QueryContext late = createContext(600_000);
+    QueryContext punctual = createContext(600_000);
+    QueryContext overestimated = createContext(600_000);
+    var _ = admission.acquirePermit(late, UNKNOWN_SCAN);
+    var _ = admission.acquirePermit(punctual, UNKNOWN_SCAN);
+    var _ = admission.acquirePermit(overestimated, new WorkCost(100_000 * SECOND, 0, 0, 0));
+    reportUsage(late, 2000 * SECOND, 3000 * SECOND, 0);
+    late.checkCancellation();
+
+    load = OVERLOADED;
+    reportUsage(late, 0, 0, 0);
+    reportUsage(punctual, 2000 * SECOND, 1000 * SECOND, 0);
+    reportUsage(overestimated, SECOND, SECOND, 0);
+    assertRefused(late::checkCancellation);
+    List.of(punctual, overestimated).forEach(QueryContext::checkCancellation);
+  }
+
+  @Test
   void holderOfAPermitNeverWaitsAndCanceledWaiterLeaves() {
     QueryContext holder = createContext(0);
     Permit first = admission.acquirePermit(holder, ALL_MEMORY);

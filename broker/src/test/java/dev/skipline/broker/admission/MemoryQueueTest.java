@@ -55,7 +55,17 @@ class MemoryQueueTest {
     List<Ticket> narrow = addTickets(ALICE, 3, 0.2, true);
     assertThat(countAdmitted(narrow)).isEqualTo(2);
     queue.removeTicket(narrow.getFirst());
-    assertThat(countAdmitted(addTickets(ALICE, 1, 0.2, true))).isEqualTo(1);
+    assertThat(narrow.getLast().admission).isDone();
+    queue.removeTicket(narrow.getLast());
+    assertThat(countAdmitted(addTickets(ALICE, 2, 0.2, true))).isEqualTo(1);
+  }
+
+  @Test
+  void narrowArrivalIsNotRefusedForLongWaiters() {
+    addTickets(ALICE, 50, 0.25);
+    addTickets(WorkloadGroup.ofUser("bob"), 1, 0.5);
+    nowNanos += 2 * BURST.toNanos();
+    assertThat(countAdmitted(addTickets(ALICE, 3, 0.25, true))).isEqualTo(2);
   }
 
   @Test

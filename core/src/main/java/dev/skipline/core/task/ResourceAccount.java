@@ -106,6 +106,12 @@ public final class ResourceAccount {
     return diskNanos.get();
   }
 
+  /** Returns {@link #getDiskNanos} plus the rest that its progress predicts. */
+  public long estimateDiskSizeNanos() {
+    long usedNanos = getDiskNanos();
+    return usedNanos + progress.estimateRemainingDiskNanos(usedNanos);
+  }
+
   public void addDiskNanos(long nanos) {
     diskNanos.addAndGet(nanos);
   }

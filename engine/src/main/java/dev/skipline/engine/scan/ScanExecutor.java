@@ -14,10 +14,7 @@ import dev.skipline.storage.disk.DiskScheduler;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.segment.Segment;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** Runs a storage node's scan requests. Thread-safe. */
@@ -25,10 +22,10 @@ public final class ScanExecutor implements AutoCloseable {
   private final CpuScheduler scheduler;
   private final PrefetchPool prefetchPool = new PrefetchPool();
   private final int maxRequestCount;
-  private final Set<ScanJob> activeJobs = ConcurrentHashMap.newKeySet();
+  private final ScanLimit cachedJobs;
 
   /** The active jobs that have waited for the disk. They have a limit of their own. */
-  private final AtomicInteger coldJobCount = new AtomicInteger();
+  private final ScanLimit coldJobs;
 
   public ScanExecutor(int coreCount) {
     this(new CpuScheduler(coreCount));
@@ -37,34 +34,26 @@ public final class ScanExecutor implements AutoCloseable {
   public ScanExecutor(CpuScheduler scheduler) {
     this.scheduler = scheduler;
     maxRequestCount = 512 + 64 * scheduler.getCoreCount();
+    cachedJobs = new ScanLimit(maxRequestCount, "are active");
+    coldJobs = new ScanLimit(maxRequestCount, "wait for its disk");
   }
 
-  /** Returns the number of active scans from which it refuses those of long statements. */
-  public int getMaxLongRequestCount() {
-    return maxRequestCount / 2;
+  /** Returns the number of active scans from which an arrival displaces one, or is refused. */
+  public int getMaxRequestCount() {
+    return maxRequestCount;
   }
 
   /**
    * Scans each of {@code resultGroups} into a partial result of its own; limits apply per group.
    * Cancelling the future stops the work within a block of rows. The future fails with {@link
-   * SegmentException} if a segment is at fault, and at once with INSUFFICIENT_RESOURCES if too many
-   * requests are active.
+   * SegmentException} if a segment is at fault, and with INSUFFICIENT_RESOURCES at a {@link
+   * ScanLimit}.
    */
   public CompletableFuture<ScanResult> submitScan(
       List<List<SegmentScan>> resultGroups,
       ScanOutput output,
       ScanOptions options,
       Function<FileId, Segment> segments) {
-    // Long statements are refused first, so that they cannot lock out lookups.
-    int limit =
-        scheduler.isInteractive(options.account()) ? maxRequestCount : getMaxLongRequestCount();
-    if (activeJobs.size() - coldJobCount.get() >= limit) {
-      return CompletableFuture.failedFuture(
-          SqlException.of(
-              SqlState.INSUFFICIENT_RESOURCES,
-              "storage node is overloaded: %d scans are active",
-              limit));
-    }
     CompletableFuture<ScanResult> result = new CompletableFuture<>();
     ChunkQueue chunks = new ChunkQueue(resultGroups, output, options);
     SegmentSource source =
@@ -77,17 +66,19 @@ public final class ScanExecutor implements AutoCloseable {
                 DiskScheduler.SHARED.openAccount(options.account())));
     Prefetcher prefetcher = new Prefetcher(resultGroups, output, source);
     ScanJob job = new ScanJob(chunks, source, prefetcher, scheduler, options.account(), result);
-    activeJobs.add(job);
+    cachedJobs.addJob(job);
     var _ =
         result.whenComplete((_, failure) -> {
-          activeJobs.remove(job);
+          cachedJobs.removeJob(job);
           chunks.discardRemaining();
           if (failure != null) {
             job.stopWorkers();
           }
         });
-    var _ = job.getFirstDiskWait().thenRun(() -> admitColdJob(job, result, limit));
-    job.startWorker();
+    var _ = job.getFirstDiskWait().thenRun(() -> admitColdJob(job, result));
+    if (!result.isDone()) {
+      job.startWorker();
+    }
     return result;
   }
 
@@ -108,16 +99,10 @@ public final class ScanExecutor implements AutoCloseable {
         account.getProgress());
   }
 
-  private void admitColdJob(ScanJob job, CompletableFuture<?> result, int limit) {
-    boolean isRefused = coldJobCount.incrementAndGet() > limit;
-    var _ = result.whenComplete((_, _) -> coldJobCount.decrementAndGet());
-    if (isRefused) {
-      job.abortScan(
-          SqlException.of(
-              SqlState.INSUFFICIENT_RESOURCES,
-              "storage node is overloaded: %d scans wait for its disk",
-              limit));
-    }
+  private void admitColdJob(ScanJob job, CompletableFuture<?> result) {
+    coldJobs.addJob(job);
+    cachedJobs.removeJob(job);
+    var _ = result.whenComplete((_, _) -> coldJobs.removeJob(job));
   }
 
   /** Fails the active requests. */
@@ -125,7 +110,8 @@ public final class ScanExecutor implements AutoCloseable {
   public void close() {
     SqlException failure =
         new SqlException(SqlState.CLUSTER_UNAVAILABLE, "storage node is shutting down");
-    activeJobs.forEach(job -> job.abortScan(failure));
+    cachedJobs.listJobs().forEach(job -> job.abortScan(failure));
+    coldJobs.listJobs().forEach(job -> job.abortScan(failure));
     prefetchPool.close();
   }
 }

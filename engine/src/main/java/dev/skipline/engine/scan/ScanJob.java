@@ -60,6 +60,10 @@ final class ScanJob {
     this.result = result;
   }
 
+  ResourceAccount getAccount() {
+    return account;
+  }
+
   /** Returns a future that completes when a worker first misses the page cache. */
   CompletableFuture<?> getFirstDiskWait() {
     return firstDiskWait;

@@ -1,5 +1,8 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.task.ResourceAccount;
+import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.core.task.TaskContext;
 import static dev.skipline.engine.TestExpressions.createAggregate;
 import static dev.skipline.engine.TestExpressions.createCall;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -283,6 +286,55 @@ class ScanExecutorTest extends ScanFixture {
         .isInstanceOfSatisfying(
             SegmentException.class,
             failure -> assertThat(failure.getSegmentId()).isEqualTo(new FileId(1, 1)));
+  }
+
+  @Test
+  void shortScanDisplacesTheLargestOfThoseThatFillTheLimit() throws IOException {
+    addSequence();
+    CountDownLatch unblocked = new CountDownLatch(1);
+    Function<FileId, Segment> blockedSegments =
+        id -> {
+          while (unblocked.getCount() > 0) {
+            Thread.onSpinWait();
+          }
+          return segments.get(id);
+        };
+    List<CompletableFuture<ScanResult>> results = new ArrayList<>();
+    try {
+      // A narrow statement of 600 ms counts as interactive, like one whose size is still unknown.
+      for (int index = 0; index < executor.getMaxRequestCount(); index++) {
+        results.add(submitSizedScan(index == 500 ? 600 : 400, blockedSegments));
+      }
+      results.add(submitSizedScan(1, blockedSegments));
+      assertThat(results.stream().filter(CompletableFuture::isDone))
+          .containsExactly(results.get(500));
+      assertThat(SqlException.from(results.get(500).exceptionNow()).getState())
+          .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+      assertThat(submitSizedScan(600, blockedSegments)).isCompletedExceptionally();
+    } finally {
+      unblocked.countDown();
+    }
+    assertThat(listRows(results.getLast().join())).containsExactly(List.of(40_000L));
+  }
+
+  private CompletableFuture<ScanResult> submitSizedScan(
+      long expectedMillis, Function<FileId, Segment> source) {
+    var context =
+        new TaskContext(
+            0,
+            WorkloadGroup.DEFAULT,
+            TaskContext.NO_DEADLINE,
+            0,
+            0,
+            expectedMillis * 1_000_000,
+            true,
+            0);
+    return executor.submitScan(
+        List.of(listScans(Expression.TRUE)),
+        COUNT_ROWS,
+        new ScanOptions(
+            true, Long.MAX_VALUE, TestRows.createBudget(), new ResourceAccount(context)),
+        source);
   }
 
   @Test

@@ -65,10 +65,10 @@ final class LoadMeter {
         diskOverload);
   }
 
-  /** Brokers should refuse long statements well before the executor does, regardless of size. */
+  /** Brokers should refuse long statements well before the executor displaces any. */
   private void sampleBacklog() {
     List<ResourceAccount> accounts = server.listRunningAccounts();
-    cpuOverload = Backlog.findCpuOverload(accounts, cpu, executor.getMaxLongRequestCount() / 2);
+    cpuOverload = Backlog.findCpuOverload(accounts, cpu, executor.getMaxRequestCount() / 4);
     diskOverload = Backlog.findDiskOverload(accounts);
   }
 
