@@ -1,5 +1,6 @@
 package dev.skipline.rpc;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.Cache;
@@ -239,7 +240,10 @@ final class ClientConnection extends FrameHandler {
         endedCallIds.add(callId);
       }
     });
-    endedCallIds.forEach(this::endCall);
+    if (!endedCallIds.isEmpty()) {
+      writer.dropFrames(Set.copyOf(endedCallIds));
+      endedCallIds.forEach(this::endCall);
+    }
     if (pingSent) {
       long silence = now - silentSinceNanos;
       silenceNanos = silence;
@@ -278,7 +282,6 @@ final class ClientConnection extends FrameHandler {
     if (call.usageListener() != null) {
       canceledUsageListeners.put(callId, call.usageListener());
     }
-    var _ = writer.dropFrames(callId);
     writer.addFrame(Frame.createEmpty(Frame.CANCEL, callId));
   }
 

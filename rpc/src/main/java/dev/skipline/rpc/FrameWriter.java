@@ -1,5 +1,7 @@
 package dev.skipline.rpc;
 
+import java.util.function.LongPredicate;
+import java.util.Set;
 import dev.skipline.core.codec.EncodedMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -85,12 +87,19 @@ final class FrameWriter {
 
   /** Drops the frames of a call that have not begun to be sent, and returns whether it had any. */
   boolean dropFrames(long callId) {
-    return dropFrames(smallFrames, callId) || dropFrames(largeFrames, callId);
+    return dropFrames(smallFrames, id -> id == callId)
+        || dropFrames(largeFrames, id -> id == callId);
   }
 
-  private static boolean dropFrames(Deque<Entry> frames, long callId) {
-    List<Entry> dropped = frames.stream().filter(entry -> entry.callId == callId).toList();
-    frames.removeIf(entry -> entry.callId == callId);
+  /** Takes one pass over the frames, of which a backlog can have as many as there are calls. */
+  void dropFrames(Set<Long> callIds) {
+    var _ = dropFrames(smallFrames, callIds::contains);
+    var _ = dropFrames(largeFrames, callIds::contains);
+  }
+
+  private static boolean dropFrames(Deque<Entry> frames, LongPredicate isDropped) {
+    List<Entry> dropped = frames.stream().filter(entry -> isDropped.test(entry.callId)).toList();
+    frames.removeIf(entry -> isDropped.test(entry.callId));
     dropped.forEach(entry -> entry.endListener.run());
     return !dropped.isEmpty();
   }

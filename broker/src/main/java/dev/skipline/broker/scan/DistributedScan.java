@@ -159,7 +159,6 @@ public final class DistributedScan
       if (output instanceof ScanOutput.Groups && rowCount >= Router.MIN_WIDE_SCAN_ROWS) {
         resultShape = ResultSizeModel.describeScan(tasks, output, null);
       }
-      context.recordScannedDays(ScanTask.countDays(tasks));
       permit = router.getAdmission().acquirePermit(context, estimateWorkCost(certainRows));
       startCpuNanos = context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS);
       context.getStatistics().addCount(Counter.SCANS, 1);
@@ -188,8 +187,13 @@ public final class DistributedScan
     boolean readsAllRows =
         output instanceof ScanOutput.Groups
             || (fragment != null && output.getRowLimit() == ScanOutput.NO_LIMIT);
+    // Only a lookup skips most of its planned rows on the nodes, and a lookup is narrow.
+    long leastRowCount =
+        context.isNarrow()
+            ? certainRowCount
+            : Math.max(certainRowCount, (long) (rowCount * estimate.readFraction()));
     ScanCostModel.Cost least =
-        router.getCostModel().estimateLeastCost(shape, readsAllRows ? certainRowCount : 0);
+        router.getCostModel().estimateLeastCost(shape, readsAllRows ? leastRowCount : 0);
     return new WorkCost(
         least.cpuNanos() / maxSourceCount,
         least.diskNanos() / maxSourceCount,

@@ -69,25 +69,24 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
 
   @Override
   public void storeValues(int partition, Map<String, byte[]> values) {
-    sendUnawaited(partition, ReadProtocol.STORE_CACHED, new CachedValues(values));
+    var _ = sendUnawaited(partition, ReadProtocol.STORE_CACHED, new CachedValues(values));
   }
 
-  private <Q> void sendUnawaited(int partition, RpcMethod<Q, ?> method, Q request) {
+  private <Q> CompletableFuture<?> sendUnawaited(int partition, RpcMethod<Q, ?> method, Q request) {
     RoutedNode node = router.findCacheNode(partition);
-    if (node != null) {
-      var _ =
-          router
-              .getClient()
-              .callTask(
-                  node.getAddress(),
-                  TaskRequest.encode(method, request),
-                  new TaskContext(
-                      ThreadLocalRandom.current().nextLong(),
-                      WorkloadGroup.DEFAULT,
-                      STORE_TIMEOUT.toMillis(),
-                      SemanticsVersion.CURRENT),
-                  STORE_TIMEOUT);
-    }
+    return node == null
+        ? CompletableFuture.completedFuture(false)
+        : router
+            .getClient()
+            .callTask(
+                node.getAddress(),
+                TaskRequest.encode(method, request),
+                new TaskContext(
+                    ThreadLocalRandom.current().nextLong(),
+                    WorkloadGroup.DEFAULT,
+                    STORE_TIMEOUT.toMillis(),
+                    SemanticsVersion.CURRENT),
+                STORE_TIMEOUT);
   }
 
   @Override
@@ -123,11 +122,15 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
       }
     }
 
-    /** The monitor keeps a renewal from following the end of the claim. */
+    /**
+     * The monitor keeps a renewal from following the end of the claim. Each waits for the answer to
+     * the previous one, or a slow node would get an unbounded queue of them.
+     */
     private synchronized void renewClaim() {
       if (!hasEnded) {
-        sendUnawaited(key.hashCode(), ReadProtocol.FETCH_CACHED, request);
-        scheduleRenewal();
+        var _ =
+            sendUnawaited(key.hashCode(), ReadProtocol.FETCH_CACHED, request)
+                .whenComplete((_, _) -> scheduleRenewal());
       }
     }
 
@@ -146,7 +149,7 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
     @Override
     public void close() {
       if (endClaim()) {
-        sendUnawaited(
+        var _ = sendUnawaited(
             key.hashCode(),
             ReadProtocol.FETCH_CACHED,
             new CacheKeys(request.keys(), request.claimId(), true));

@@ -52,6 +52,7 @@ record BucketedGroupsReader(
     if (rowCount < MIN_ROWS) {
       return Optional.empty();
     }
+    scanner.context().recordScannedDays(ScanTask.countDays(tasks));
     // The node count sets no limit: a node sends at most a byte per row, far less than its groups.
     int maxBucketCount =
         Integer.highestOneBit(

@@ -44,6 +44,12 @@ final class CpuPolicy {
   /** Long statements leave one core in this many to runnable background threads. */
   static final int BACKGROUND_CORE_DIVISOR = 4;
 
+  /** Those of the aging levels leave one in this many to the builds of learned data. */
+  static final int LEARNING_CORE_DIVISOR = 2;
+
+  /** All levels but the first leave up to one core in this many to the JIT compiler. */
+  static final int COMPILER_CORE_DIVISOR = 2;
+
   /** A fraction of a core is left to background threads in periods of this length. */
   static final long BACKGROUND_PERIOD_NANOS = 20_000_000;
 

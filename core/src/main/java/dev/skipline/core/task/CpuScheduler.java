@@ -1,5 +1,6 @@
 package dev.skipline.core.task;
 
+import java.util.Map;
 import com.google.common.math.DoubleMath;
 import dev.skipline.core.error.FatalErrors;
 import java.lang.management.ManagementFactory;
@@ -30,7 +31,8 @@ public final class CpuScheduler {
   private static final ScopedValue<Runner> CURRENT = ScopedValue.newInstance();
   private static final ThreadMXBean THREAD_CLOCKS = ManagementFactory.getThreadMXBean();
   private static final CpuScheduler SHARED =
-      new CpuScheduler(Runtime.getRuntime().availableProcessors());
+      new CpuScheduler(
+          Runtime.getRuntime().availableProcessors(), CompilerMeter.createForProcess());
 
   /** One sequential share of a request's work. */
   public interface Task {
@@ -113,8 +115,12 @@ public final class CpuScheduler {
 
   private final RunQueue<Waiter> queue;
   private final Set<Runner> runners = new HashSet<>();
-  private final Set<Thread> backgroundThreads = ConcurrentHashMap.newKeySet();
-  private int reservedCount;
+
+  /** The values tell whether a thread builds learned data. */
+  private final Map<Thread, Boolean> backgroundThreads = new ConcurrentHashMap<>();
+
+  private final CompilerMeter compiler;
+  private ReservedCores reserved = ReservedCores.NONE;
   private int runningCount;
   private int unpreemptibleCount;
   private boolean isSampling;
@@ -126,7 +132,13 @@ public final class CpuScheduler {
 
   private volatile double backlogServiceShare = 1;
 
+  /** Creates a scheduler that leaves no cores to the JIT compiler. */
   public CpuScheduler(int coreCount) {
+    this(coreCount, new CompilerMeter(() -> 0));
+  }
+
+  private CpuScheduler(int coreCount, CompilerMeter compiler) {
+    this.compiler = compiler;
     this.coreCount = coreCount;
     queue = new RunQueue<>(coreCount);
   }
@@ -188,12 +200,17 @@ public final class CpuScheduler {
    * runnable, long statements leave it a bounded share of the cores. Short ones still use them all.
    */
   public void runInBackground(Runnable work) {
-    backgroundThreads.add(Thread.currentThread());
+    backgroundThreads.put(Thread.currentThread(), false);
     try {
       work.run();
     } finally {
       backgroundThreads.remove(Thread.currentThread());
     }
+  }
+
+  /** Gives the rest of this thread's {@link #runInBackground} the larger share of learning. */
+  public void markLearningThread() {
+    backgroundThreads.replace(Thread.currentThread(), true);
   }
 
   public void submitTask(Task task) {
@@ -336,7 +353,7 @@ public final class CpuScheduler {
     return runningCount > 0
             && runningCount + unpreemptibleCount >= CpuPolicy.MAX_THREADS_PER_CORE * coreCount + 2
         ? null
-        : queue.poll(runningCount, reservedCount);
+        : queue.poll(runningCount, reserved);
   }
 
   /** Gives a core to the next waiter, if it may start. The result runs outside the monitor. */
@@ -462,12 +479,12 @@ public final class CpuScheduler {
           isSampling = false;
           load = 0;
           backlogServiceShare = 1;
-          reservedCount = 0;
+          reserved = ReservedCores.NONE;
           return;
         }
         sampleRunners(nowNanos, nowNanos - sampleNanos);
         sampleNanos = nowNanos;
-        reservedCount = countReservedCores(nowNanos);
+        reserved = countReservedCores(nowNanos);
         if (tick % CpuPolicy.AGING_TICK_COUNT == 0) {
           queue.moveOverdueEntries();
         }
@@ -480,15 +497,25 @@ public final class CpuScheduler {
     }
   }
 
-  /** Rounds the background share up or down in turns, so that its mean is exact. */
-  private int countReservedCores(long nowNanos) {
-    int divisor = CpuPolicy.BACKGROUND_CORE_DIVISOR;
-    int phase = Math.floorMod(nowNanos / CpuPolicy.BACKGROUND_PERIOD_NANOS, divisor);
-    int runnableCount = 0;
-    for (Thread thread : backgroundThreads) {
-      runnableCount += thread.getState() == Thread.State.RUNNABLE ? 1 : 0;
+  private ReservedCores countReservedCores(long nowNanos) {
+    int backgroundCount = 0;
+    int learningCount = 0;
+    for (Map.Entry<Thread, Boolean> entry : backgroundThreads.entrySet()) {
+      if (entry.getKey().getState() == Thread.State.RUNNABLE) {
+        backgroundCount++;
+        learningCount += entry.getValue() ? 1 : 0;
+      }
     }
-    return Math.min(runnableCount, (coreCount + phase) / divisor);
+    return new ReservedCores(
+        Math.min(compiler.countBusyThreads(nowNanos), coreCount / CpuPolicy.COMPILER_CORE_DIVISOR),
+        Math.min(backgroundCount, divideCores(CpuPolicy.BACKGROUND_CORE_DIVISOR, nowNanos)),
+        Math.min(learningCount, divideCores(CpuPolicy.LEARNING_CORE_DIVISOR, nowNanos)));
+  }
+
+  /** Rounds up or down in turns, so that the mean is exact. */
+  private int divideCores(int divisor, long nowNanos) {
+    int phase = Math.floorMod(nowNanos / CpuPolicy.BACKGROUND_PERIOD_NANOS, divisor);
+    return (coreCount + phase) / divisor;
   }
 
   private void sampleRunners(long nowNanos, long elapsedNanos) {

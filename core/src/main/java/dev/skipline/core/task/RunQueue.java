@@ -131,20 +131,15 @@ final class RunQueue<T> {
   /**
    * Removes the next entry that may start while {@code busyCount} threads hold cores. While one of
    * level 0 waits, the cores may be oversubscribed, so it starts before the end of a slice.
-   *
-   * @param reservedCount the cores that long statements must leave to background threads
    */
-  @Nullable Entry<T> poll(int busyCount, int reservedCount) {
+  @Nullable Entry<T> poll(int busyCount, ReservedCores reserved) {
+    // Levels that may not start would otherwise lose their shares to a saturated level 0.
     boolean mayOversubscribe = !levels.getFirst().entries.isEmpty();
-    if (busyCount >= (mayOversubscribe ? 2 * coreCount + 2 : coreCount)) {
-      return null;
-    }
-    int levelCount =
-        mayOversubscribe || busyCount + reservedCount < coreCount
-            ? levels.size()
-            : CpuPolicy.LONG_LEVEL;
     Level next = null;
-    for (int index = 0; index < levelCount; index++) {
+    for (int index = 0;
+        index < levels.size()
+            && busyCount < reserved.computeLimit(mayOversubscribe ? 0 : index, coreCount);
+        index++) {
       Level level = levels.get(index);
       if (!level.entries.isEmpty() && (next == null || level.virtualNanos < next.virtualNanos)) {
         next = level;

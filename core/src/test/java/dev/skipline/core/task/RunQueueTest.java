@@ -1,5 +1,6 @@
 package dev.skipline.core.task;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +41,7 @@ class RunQueueTest {
 
   /** Runs a slice of the next entry, and queues it again unless it has reached {@code endNanos}. */
   private RunQueue.Entry<String> runSlice(long endNanos) {
-    RunQueue.Entry<String> entry = requireNonNull(queue.poll(0, 0));
+    RunQueue.Entry<String> entry = requireNonNull(queue.poll(0, ReservedCores.NONE));
     queue.chargeService(entry.account().getGroup(), entry.level(), CpuPolicy.SLICE_NANOS);
     if (endNanos != Long.MAX_VALUE) {
       entry.account().addCpuNanos(CpuPolicy.SLICE_NANOS);
@@ -136,10 +137,42 @@ class RunQueueTest {
 
   @Test
   void onlyLongStatementsLeaveCoresToBackgroundThreads() {
+    var reserved = new ReservedCores(0, 1, 0);
     addStatement("long", 0, 1000);
-    assertThat(queue.poll(CORE_COUNT - 1, 1)).isNull();
+    assertThat(queue.poll(CORE_COUNT - 1, reserved)).isNull();
     addStatement("medium", 0, 10);
-    assertThat(requireNonNull(queue.poll(CORE_COUNT - 1, 1)).work()).isEqualTo("medium");
-    assertThat(requireNonNull(queue.poll(CORE_COUNT - 2, 1)).work()).isEqualTo("long");
+    assertThat(requireNonNull(queue.poll(CORE_COUNT - 1, reserved)).work()).isEqualTo("medium");
+    assertThat(requireNonNull(queue.poll(CORE_COUNT - 2, reserved)).work()).isEqualTo("long");
+  }
+
+  /** Returns the most busy cores beside which a statement of {@code expectedMillis} starts. */
+  private int findMaxBusyCount(long expectedMillis, ReservedCores reserved) {
+    addStatement("only", 0, expectedMillis);
+    int busyCount = 4 * CORE_COUNT;
+    while (queue.poll(busyCount, reserved) == null) {
+      busyCount--;
+    }
+    return busyCount;
+  }
+
+  @Test
+  void largerStatementsLeaveMoreCoresToTheCompilerAndToLearningButKeepOne() {
+    List<Long> sizes = List.of(1L, 10L, 50L, 1000L);
+    assertThat(sizes.stream().map(size -> findMaxBusyCount(size, ReservedCores.NONE)))
+        .containsExactly(9, 3, 3, 3);
+    assertThat(sizes.stream().map(size -> findMaxBusyCount(size, new ReservedCores(0, 1, 2))))
+        .containsExactly(4, 3, 2, 1);
+    assertThat(sizes.stream().map(size -> findMaxBusyCount(size, new ReservedCores(2, 1, 2))))
+        .containsExactly(4, 1, 0, 0);
+  }
+
+  @Test
+  void compilerCountsAsBusyOnlyWhileItsTimeGrows() {
+    AtomicLong compilationMillis = new AtomicLong();
+    CompilerMeter meter = new CompilerMeter(compilationMillis::get);
+    long startNanos = System.nanoTime();
+    compilationMillis.set(2 * 3_600_000);
+    assertThat(meter.countBusyThreads(startNanos + Duration.ofHours(1).toNanos())).isEqualTo(2);
+    assertThat(meter.countBusyThreads(startNanos + Duration.ofHours(2).toNanos())).isZero();
   }
 }

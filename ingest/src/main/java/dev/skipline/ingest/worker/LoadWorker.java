@@ -79,6 +79,10 @@ public final class LoadWorker implements AutoCloseable {
   private final WorkExecutor fetchers =
       new WorkExecutor("write-fetcher", THREAD_COUNT, MEMORY_BYTES / 4, null, false);
 
+  /** No build is chosen before its sample, so samples run at the normal priority too. */
+  private final WorkExecutor samplers =
+      new WorkExecutor("sampler", 1, SegmentSampler.MEMORY_BYTES, null, false);
+
   private final ResponseWindow unsentFetches = new ResponseWindow(MEMORY_BYTES / 4);
 
   private final ExecutorService transfers = Executors.newVirtualThreadPerTaskExecutor();
@@ -123,7 +127,7 @@ public final class LoadWorker implements AutoCloseable {
     server.register(
         SegmentSampler.SAMPLE,
         request ->
-            workers.submitTask(
+            samplers.submitTask(
                 Duration.ZERO,
                 SegmentSampler.MEMORY_BYTES,
                 () -> SegmentSampler.sampleSegment(store, request)));
@@ -391,6 +395,7 @@ public final class LoadWorker implements AutoCloseable {
     cleaner.shutdownNow();
     workers.close();
     fetchers.close();
+    samplers.close();
     transfers.shutdownNow();
     sessions.keySet().forEach(this::closeSession);
   }

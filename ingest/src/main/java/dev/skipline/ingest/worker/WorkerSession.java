@@ -1,5 +1,6 @@
 package dev.skipline.ingest.worker;
 
+import dev.skipline.core.task.CpuScheduler;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.core.error.SqlException;
@@ -32,6 +33,9 @@ final class WorkerSession implements AutoCloseable {
   private final Cancellation cancellation = new Cancellation();
   private final CpuLimit cpuLimit;
 
+  /** Only the builds of learned data have a CPU limit. */
+  private final boolean isLearning;
+
   // Guarded by this.
   private final Queue<RunFile> idleRunFiles = new ArrayDeque<>();
   private int runFileCount;
@@ -42,6 +46,7 @@ final class WorkerSession implements AutoCloseable {
 
   WorkerSession(Path temporaryDirectory, WriteProtocol.Session request) {
     cpuLimit = new CpuLimit(request.maxCpuNanos(), cancellation);
+    isLearning = request.maxCpuNanos() > 0;
     try {
       directory = Files.createTempDirectory(temporaryDirectory, "write-" + request.writeId() + "-");
     } catch (IOException failure) {
@@ -85,6 +90,9 @@ final class WorkerSession implements AutoCloseable {
 
   /** Runs {@code task}. If the session closes meanwhile, its unmapped runs are not a bug. */
   <T> T runTask(Task<T> task) throws IOException {
+    if (isLearning) {
+      CpuScheduler.getShared().markLearningThread();
+    }
     try (var _ = cpuLimit.startCharge()) {
       if (cpuLimit.isExceeded()) {
         checkOpen();

@@ -1,5 +1,6 @@
 package dev.skipline.planner.access;
 
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.join.KeySet;
@@ -22,6 +23,8 @@ public final class KeyLists {
   /** Membership filters serve lists up to this length. */
   private static final int MAX_PROBED_KEY_COUNT = 1024;
 
+  private static final int MAX_LOOKUP_KEY_COUNT = 16;
+
   private KeyLists() {}
 
   /**
@@ -29,10 +32,26 @@ public final class KeyLists {
    * most pages of {@code baseReads}, which no estimate from synopses shows.
    */
   static boolean seeksRareValues(PartPruner pruner, Filter filter, List<PartRead> baseReads) {
+    return seeksRareValues(pruner, filter, baseReads, MAX_PROBED_KEY_COUNT);
+  }
+
+  /** Whether {@code reads} seek so few rare values that a client expects their rows at once. */
+  static boolean isKeyLookup(PartPruner pruner, List<PartRead> reads) {
+    PartRead read = reads.get(reads.size() / 2);
+    // A learned index has only the synopses of its key in the cache.
+    return read.part().projectionId() != Projection.BASE_ID
+        ? read.isLookup()
+            && countKeys(read.filter()).values().stream()
+                .anyMatch(keyCount -> keyCount <= MAX_LOOKUP_KEY_COUNT)
+        : seeksRareValues(pruner, read.filter(), List.of(read), MAX_LOOKUP_KEY_COUNT);
+  }
+
+  private static boolean seeksRareValues(
+      PartPruner pruner, Filter filter, List<PartRead> baseReads, int maxKeyCount) {
     Set<Integer> columnIds = new HashSet<>();
     countKeys(filter)
         .forEach((column, keyCount) -> {
-          if (keyCount <= MAX_PROBED_KEY_COUNT) {
+          if (keyCount <= maxKeyCount) {
             columnIds.add(column.column());
           }
         });

@@ -148,6 +148,14 @@ public record PartPruner(
   public List<ScanTask> planTasks(List<PartRead> reads, IntUnaryOperator resultGroups) {
     List<ScanTask> tasks = pruneParts(reads, resultGroups, context.getStatistics());
     observer.recordScan(reads, tasks);
+    int dayCount = ScanTask.countDays(tasks);
+    // A lookup over any time range is expected as quickly as a scan of one day.
+    context.recordScannedDays(
+        dayCount > QueryContext.MAX_NARROW_DAY_COUNT
+                && context.isPruningEnabled()
+                && KeyLists.isKeyLookup(this, reads)
+            ? 1
+            : dayCount);
     return tasks;
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The settings, memory, figures and cancellation of one running statement. */
 public final class QueryContext {
   /** Any 24 hours lie within two UTC days. */
-  private static final int MAX_NARROW_DAY_COUNT = 2;
+  public static final int MAX_NARROW_DAY_COUNT = 2;
 
   private final boolean pruningEnabled;
   private final boolean cacheEnabled;
