@@ -29,6 +29,12 @@ public final class Admission {
   /** Without a refusal for this time, the backlog is the rest of a burst, which may wait. */
   private static final long REFUSAL_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * Keeps a narrow statement out of the long levels until its own progress shows its size. Earlier
+   * scans of its shape may have run in code that was not compiled yet.
+   */
+  private static final long MAX_NARROW_NANOS_PER_CORE = TimeUnit.MILLISECONDS.toNanos(30);
+
   /** What the storage nodes report. */
   public interface LoadSource {
     /** Returns the latest figures; it must not block. */
@@ -73,10 +79,14 @@ public final class Admission {
    */
   public Permit acquirePermit(QueryContext context, WorkCost cost) {
     ClusterLoad cluster = source.getLoad();
+    long cpuNanos =
+        context.isNarrow()
+            ? Math.min(cost.cpuNanos(), MAX_NARROW_NANOS_PER_CORE * cluster.getCoresPerNode())
+            : cost.cpuNanos();
     var work =
         new Work(
             context,
-            context.getUsedNanos() + cost.cpuNanos(),
+            context.getUsedNanos() + cpuNanos,
             cost.diskNanos(),
             cluster.isOverloaded());
     if (work.arrivedDuringOverload) {

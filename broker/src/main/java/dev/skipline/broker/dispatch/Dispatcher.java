@@ -106,6 +106,7 @@ public final class Dispatcher<T> implements AutoCloseable {
   private final Hedger<T> hedger;
   private final @Nullable WorkStealer<T> stealer;
   private final StageClient client;
+  private final long createdNanos = System.nanoTime();
 
   private final Set<Attempt<T>> running = new LinkedHashSet<>();
   private final Deque<Attempt<T>> unsent = new ArrayDeque<>();
@@ -166,7 +167,11 @@ public final class Dispatcher<T> implements AutoCloseable {
       }
       startFetches();
       checkState(!running.isEmpty(), "%s tasks have no request", remainingTaskCount);
-      Attempt<T> attempt = replied.pollEvent(RoutingPolicy.HEDGE_CHECK_NANOS);
+      Attempt<T> attempt = replied.pollEvent(
+          Math.clamp(
+              (System.nanoTime() - createdNanos) / RoutingPolicy.CHECK_AGE_DIVISOR,
+              RoutingPolicy.HEDGE_CHECK_NANOS,
+              RoutingPolicy.MAX_HEDGE_CHECK_NANOS));
       Accepted<T> accepted =
           attempt != null && running.contains(attempt) ? handleEvent(attempt) : null;
       if (accepted != null) {

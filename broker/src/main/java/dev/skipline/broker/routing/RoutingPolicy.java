@@ -29,6 +29,14 @@ public final class RoutingPolicy {
   /** The interval at which a query examines its running requests. */
   public static final long HEDGE_CHECK_NANOS = MILLISECONDS.toNanos(15);
 
+  /**
+   * The interval grows to this fraction of a stage's age, up to the following time. In an overload,
+   * the wake-ups of waiting statements would otherwise take the broker's cores from new ones.
+   */
+  public static final int CHECK_AGE_DIVISOR = 10;
+
+  public static final long MAX_HEDGE_CHECK_NANOS = MILLISECONDS.toNanos(100);
+
   public static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(30);
   public static final long REHEDGE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 

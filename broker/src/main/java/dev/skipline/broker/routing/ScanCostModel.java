@@ -1,5 +1,7 @@
 package dev.skipline.broker.routing;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.core.expression.Expression;
@@ -29,6 +31,14 @@ public final class ScanCostModel {
 
   /** A small scan's cost is mostly fixed, so it says little about one that is larger by more. */
   private static final double MAX_EXTRAPOLATION = 4;
+
+  /**
+   * The least cost halves in this time without a scan, up to the following count. A shape that was
+   * measured in cold code would otherwise be refused, and never measured again, in an overload.
+   */
+  private static final long HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int MAX_HALVING_COUNT = 3;
 
   private static final double SMOOTHING = 0.2;
   private static final int MAX_SHAPE_COUNT = 20_000;
@@ -72,16 +82,16 @@ public final class ScanCostModel {
     }
   }
 
-  /** The moving sums of a shape, and its last two scans. */
-  private record History(Rates mean, Rates latest, Rates previous) {
+  /** The moving sums of a shape, its last two scans, and when the last one ended. */
+  private record History(Rates mean, Rates latest, Rates previous, long endNanos) {
     /** A shape's first scan may have met cold code and caches. */
-    static History of(Rates first) {
+    static History of(Rates first, long endNanos) {
       return new History(
-          first, first, new Rates(first.unitCount, first.cpuNanos / 2, first.diskNanos / 2));
+          first, first, new Rates(first.unitCount, first.cpuNanos / 2, first.diskNanos / 2), endNanos);
     }
 
     History append(History next) {
-      return new History(mean.addSample(next.latest), next.latest, latest);
+      return new History(mean.addSample(next.latest), next.latest, latest, next.endNanos);
     }
   }
 
@@ -89,6 +99,16 @@ public final class ScanCostModel {
   private final Cache<Long, History> histories = createCache();
 
   private final ResultSizeModel resultSizes = new ResultSizeModel();
+
+  private final LongSupplier clock;
+
+  public ScanCostModel() {
+    this(System::nanoTime);
+  }
+
+  ScanCostModel(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   public ResultSizeModel getResultSizes() {
     return resultSizes;
@@ -173,7 +193,7 @@ public final class ScanCostModel {
    * Returns a cost that the scan is unlikely to stay below. An estimate that is too high would make
    * a short statement wait for long ones, while one that is too low is corrected as it runs.
    *
-   * @param certainRowCount the rows that it is known to read
+   * @param certainRowCount the rows that it is expected to read
    */
   public Cost estimateLeastCost(Scan scan, long certainRowCount) {
     double readFraction = (double) certainRowCount / Math.max(1, scan.rowCount);
@@ -183,9 +203,11 @@ public final class ScanCostModel {
     }
     Rates latest = history.latest.scaleTo(scan.getUnitCount());
     Rates previous = history.previous.scaleTo(scan.getUnitCount());
+    long halvingCount =
+        Math.min(MAX_HALVING_COUNT, (clock.getAsLong() - history.endNanos) / HALF_LIFE_NANOS);
     return new Cost(
         readFraction,
-        (long) Math.min(latest.cpuNanos, previous.cpuNanos),
+        (long) Math.min(latest.cpuNanos, previous.cpuNanos) >> halvingCount,
         (long) Math.min(latest.diskNanos, previous.diskNanos));
   }
 
@@ -204,7 +226,7 @@ public final class ScanCostModel {
       readFractions.asMap().merge(scan.filterHash, cost.readFraction, ScanCostModel::smooth);
       Rates sample =
           new Rates(scan.getUnitCount(), (double) cost.cpuNanos, (double) cost.diskNanos);
-      histories.asMap().merge(scan.hash, History.of(sample), History::append);
+      histories.asMap().merge(scan.hash, History.of(sample, clock.getAsLong()), History::append);
     }
   }
 }

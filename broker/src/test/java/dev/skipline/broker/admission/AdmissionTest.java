@@ -1,5 +1,6 @@
 package dev.skipline.broker.admission;
 
+import dev.skipline.core.task.ResourceAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,6 +107,18 @@ class AdmissionTest {
     load = createLoad(6, 7);
     startStatement(LONG_SCAN);
     assertRefused(() -> startStatement(LONG_COLD_SCAN));
+  }
+
+  @Test
+  void narrowStatementIsRefusedOnlyByItsOwnProgress() {
+    load = OVERLOADED;
+    QueryContext narrow = createContext(0);
+    narrow.recordScannedDays(1);
+    var _ = admission.acquirePermit(narrow, LONG_SCAN);
+    assertThat(new CpuScheduler(4).isLongRequest(new ResourceAccount(narrow.createTaskContext())))
+        .isFalse();
+    reportUsage(narrow, SECOND, 9 * SECOND, 0);
+    assertRefused(narrow::checkCancellation);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.skipline.broker.routing;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.broker.read.ScanStream;
@@ -56,7 +58,8 @@ class ScanCostModelTest {
 
   @Test
   void leastCostNeedsEvidence() {
-    ScanCostModel model = new ScanCostModel();
+    AtomicLong nowNanos = new AtomicLong();
+    ScanCostModel model = new ScanCostModel(nowNanos::get);
     ScanCostModel.Scan scan = new ScanCostModel.Scan(1, 2, 1_000_000, 0);
     assertThat(model.estimateLeastCost(scan, 0).cpuNanos()).isZero();
     assertThat(model.estimateLeastCost(scan, 1000).cpuNanos()).isEqualTo(1000);
@@ -66,6 +69,10 @@ class ScanCostModelTest {
     assertThat(model.estimateLeastCost(scan, 0).diskNanos()).isZero();
     assertThat(model.estimateLeastCost(new ScanCostModel.Scan(1, 2, 1L << 40, 0), 0).cpuNanos())
         .isEqualTo(8000);
+    nowNanos.set(Duration.ofHours(1).toNanos());
+    assertThat(model.estimateLeastCost(scan, 0).cpuNanos()).isEqualTo(250);
+    model.recordCost(scan, new ScanCostModel.Cost(1, 9000, 0));
+    assertThat(model.estimateLeastCost(scan, 0).cpuNanos()).isEqualTo(9000);
   }
 
   @Test

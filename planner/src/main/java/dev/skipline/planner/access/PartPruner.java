@@ -1,5 +1,6 @@
 package dev.skipline.planner.access;
 
+import dev.skipline.core.schema.Projection;
 import com.google.common.collect.Iterables;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
@@ -149,14 +150,21 @@ public record PartPruner(
     List<ScanTask> tasks = pruneParts(reads, resultGroups, context.getStatistics());
     observer.recordScan(reads, tasks);
     int dayCount = ScanTask.countDays(tasks);
-    // A lookup over any time range is expected as quickly as a scan of one day.
     context.recordScannedDays(
-        dayCount > QueryContext.MAX_NARROW_DAY_COUNT
-                && context.isPruningEnabled()
-                && KeyLists.isKeyLookup(this, reads)
-            ? 1
-            : dayCount);
+        dayCount > QueryContext.MAX_NARROW_DAY_COUNT && isSelective(reads, tasks) ? 1 : dayCount);
     return tasks;
+  }
+
+  /**
+   * Whether a scan of many days is expected as quickly as that of one: pruning has left at most a
+   * mean day's rows, or it looks up a few keys.
+   */
+  private boolean isSelective(List<PartRead> reads, List<ScanTask> tasks) {
+    PartSet base = table.getParts(Projection.BASE_ID);
+    return context.isPruningEnabled()
+        && ((ScanTask.sumRows(tasks) * base.getPartsByDay().size() <= base.getRowCount()
+                && tasks.stream().allMatch(task -> task.part().projectionId() == Projection.BASE_ID))
+            || KeyLists.isKeyLookup(this, reads));
   }
 
   /** Returns the rows in the chunks of {@code reads} that may match. */
