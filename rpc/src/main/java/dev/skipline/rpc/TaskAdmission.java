@@ -150,8 +150,8 @@ final class TaskAdmission {
   }
 
   /**
-   * Admits a request only while the other queries that need not yield to it hold at most half of the
-   * pool. The rest is for their work, which would otherwise fail late.
+   * Admits a request only while the other queries that need not yield to it hold at most half of
+   * the pool. The rest is for their work, which would otherwise fail late.
    */
   private boolean tryCharge(Waiter waiter) {
     long otherBytes = pool.getReservedBytes();
@@ -159,7 +159,8 @@ final class TaskAdmission {
       if (otherBytes <= pool.getLimitBytes() / 2) {
         break;
       }
-      otherBytes -= query.hasTask(waiter.task) || mustYield(query, waiter) ? query.getReservedBytes() : 0;
+      otherBytes -=
+          query.hasTask(waiter.task) || mustYield(query, waiter) ? query.getReservedBytes() : 0;
     }
     if (waiter.bytes <= taskLimitBytes && otherBytes > pool.getLimitBytes() / 2) {
       return false;

@@ -85,10 +85,7 @@ public final class Admission {
             : cost.cpuNanos();
     var work =
         new Work(
-            context,
-            context.getUsedNanos() + cpuNanos,
-            cost.diskNanos(),
-            cluster.isOverloaded());
+            context, context.getUsedNanos() + cpuNanos, cost.diskNanos(), cluster.isOverloaded());
     if (work.arrivedDuringOverload) {
       source.refreshLoad();
       SqlException refusal = work.findRefusal(TaskUsage.NONE, cluster);

@@ -167,11 +167,12 @@ public final class Dispatcher<T> implements AutoCloseable {
       }
       startFetches();
       checkState(!running.isEmpty(), "%s tasks have no request", remainingTaskCount);
-      Attempt<T> attempt = replied.pollEvent(
-          Math.clamp(
-              (System.nanoTime() - createdNanos) / RoutingPolicy.CHECK_AGE_DIVISOR,
-              RoutingPolicy.HEDGE_CHECK_NANOS,
-              RoutingPolicy.MAX_HEDGE_CHECK_NANOS));
+      Attempt<T> attempt =
+          replied.pollEvent(
+              Math.clamp(
+                  (System.nanoTime() - createdNanos) / RoutingPolicy.CHECK_AGE_DIVISOR,
+                  RoutingPolicy.HEDGE_CHECK_NANOS,
+                  RoutingPolicy.MAX_HEDGE_CHECK_NANOS));
       Accepted<T> accepted =
           attempt != null && running.contains(attempt) ? handleEvent(attempt) : null;
       if (accepted != null) {

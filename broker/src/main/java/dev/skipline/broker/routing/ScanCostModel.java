@@ -1,7 +1,5 @@
 package dev.skipline.broker.routing;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.core.expression.Expression;
@@ -10,6 +8,8 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.ScanTask;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Learns what scans cost, per shape: a plan without its constants. Membership filters, page
@@ -87,7 +87,10 @@ public final class ScanCostModel {
     /** A shape's first scan may have met cold code and caches. */
     static History of(Rates first, long endNanos) {
       return new History(
-          first, first, new Rates(first.unitCount, first.cpuNanos / 2, first.diskNanos / 2), endNanos);
+          first,
+          first,
+          new Rates(first.unitCount, first.cpuNanos / 2, first.diskNanos / 2),
+          endNanos);
     }
 
     History append(History next) {

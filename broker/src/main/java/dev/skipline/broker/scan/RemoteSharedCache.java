@@ -149,10 +149,11 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
     @Override
     public void close() {
       if (endClaim()) {
-        var _ = sendUnawaited(
-            key.hashCode(),
-            ReadProtocol.FETCH_CACHED,
-            new CacheKeys(request.keys(), request.claimId(), true));
+        var _ =
+            sendUnawaited(
+                key.hashCode(),
+                ReadProtocol.FETCH_CACHED,
+                new CacheKeys(request.keys(), request.claimId(), true));
       }
     }
 

@@ -1,6 +1,5 @@
 package dev.skipline.broker.admission;
 
-import dev.skipline.core.task.ResourceAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.task.Overload;
+import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.TaskUsage;
 import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.planner.database.QueryContext;

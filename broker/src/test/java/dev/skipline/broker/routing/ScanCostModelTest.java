@@ -1,7 +1,5 @@
 package dev.skipline.broker.routing;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.broker.read.ScanStream;
@@ -11,7 +9,9 @@ import dev.skipline.planner.access.ScanTask;
 import dev.skipline.worker.read.ReadProtocol;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,6 +1,5 @@
 package dev.skipline.core.task;
 
-import java.util.Map;
 import com.google.common.math.DoubleMath;
 import dev.skipline.core.error.FatalErrors;
 import java.lang.management.ManagementFactory;
@@ -8,6 +7,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;

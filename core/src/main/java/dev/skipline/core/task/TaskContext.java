@@ -11,8 +11,8 @@ import dev.skipline.core.codec.Tag;
  * @param usedNanos the CPU time per node that the statement has had before this request
  * @param expectedNanos the least CPU time per node that it is expected to have had at the end of
  *     its current scan; 0 if unknown
- * @param isNarrow whether the statement has only scanned the rows of a day or two, or looked up a few keys, and
- *     should thus be quick
+ * @param isNarrow whether the statement has only scanned the rows of a day or two, or looked up a
+ *     few keys, and should thus be quick
  * @param ageNanos the time since the statement started
  */
 public record TaskContext(

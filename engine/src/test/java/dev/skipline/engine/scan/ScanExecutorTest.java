@@ -1,8 +1,5 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.task.ResourceAccount;
-import dev.skipline.core.task.WorkloadGroup;
-import dev.skipline.core.task.TaskContext;
 import static dev.skipline.engine.TestExpressions.createAggregate;
 import static dev.skipline.engine.TestExpressions.createCall;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +9,9 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.ResourceAccount;
+import dev.skipline.core.task.TaskContext;
+import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;

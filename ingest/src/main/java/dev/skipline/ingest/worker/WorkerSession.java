@@ -1,11 +1,11 @@
 package dev.skipline.ingest.worker;
 
-import dev.skipline.core.task.CpuScheduler;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.CpuScheduler;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

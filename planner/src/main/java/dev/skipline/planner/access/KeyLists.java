@@ -1,9 +1,9 @@
 package dev.skipline.planner.access;
 
-import dev.skipline.core.schema.Projection;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.join.KeySet;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;

@@ -1,11 +1,11 @@
 package dev.skipline.planner.access;
 
-import dev.skipline.core.schema.Projection;
 import com.google.common.collect.Iterables;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
@@ -163,7 +163,8 @@ public record PartPruner(
     PartSet base = table.getParts(Projection.BASE_ID);
     return context.isPruningEnabled()
         && ((ScanTask.sumRows(tasks) * base.getPartsByDay().size() <= base.getRowCount()
-                && tasks.stream().allMatch(task -> task.part().projectionId() == Projection.BASE_ID))
+                && tasks.stream()
+                    .allMatch(task -> task.part().projectionId() == Projection.BASE_ID))
             || KeyLists.isKeyLookup(this, reads));
   }
 
