@@ -31,15 +31,15 @@ CATALOG_CORES = "25-27"
 DRIVER_CORES = "28-31"
 
 
-def run_command(*arguments, check=True):
+def run_command(*arguments: str, check: bool = True) -> str:
     return subprocess.run(arguments, check=check, stdout=subprocess.PIPE, text=True).stdout
 
 
-def run_cluster_command(directory, *arguments):
+def run_cluster_command(directory: pathlib.Path, *arguments: str) -> str:
     return run_command(SERVER_LAUNCHER, "cluster", *arguments, "--data-directory", str(directory))
 
 
-def start_cluster(directory, storage_core_count):
+def start_cluster(directory: pathlib.Path, storage_core_count: int) -> str:
     run_cluster_command(
         directory,
         "start",
@@ -53,7 +53,7 @@ def start_cluster(directory, storage_core_count):
     return run_cluster_command(directory, "url").strip()
 
 
-def load_rows(directory):
+def load_rows(directory: pathlib.Path) -> None:
     cluster = directory / "cluster"
     url = start_cluster(cluster, 16)
     try:
@@ -69,17 +69,17 @@ def load_rows(directory):
     cluster.rename(directory / "loaded")
 
 
-def copy_file(source, target):
+def copy_file(source: str, target: str) -> None:
     """Links the immutable files of storage nodes."""
     (os.link if "/files/" in source else shutil.copy2)(source, target)
 
 
-def list_broker_urls(url, nodes):
+def list_broker_urls(url: str, nodes: list[dict]) -> list[str]:
     ports = [node["port"] for node in nodes if node["role"] == "broker"]
     return [re.sub(r":\d+/", f":{port}/", url) for port in ports]
 
 
-def send_queries(directory, rate, seconds):
+def send_queries(directory: pathlib.Path, rate: str, seconds: str) -> None:
     cluster = directory / "cluster"
     timeline = directory / "timeline.csv"
     shutil.rmtree(cluster, ignore_errors=True)
@@ -109,7 +109,7 @@ def send_queries(directory, rate, seconds):
     print_windows(timeline)
 
 
-def format_outcomes(rows, limit_millis):
+def format_outcomes(rows: list[dict], limit_millis: int) -> str:
     refused_count = sum(row["error"] == "53000" for row in rows)
     failed_count = sum(bool(row["error"]) for row in rows)
     late_count = sum(not row["error"] and float(row["latency_ms"]) > limit_millis for row in rows)
@@ -117,7 +117,7 @@ def format_outcomes(rows, limit_millis):
     return " ".join(f"{100 * count / max(1, len(rows)):5.1f}" for count in counts)
 
 
-def print_windows(timeline):
+def print_windows(timeline: pathlib.Path) -> None:
     with timeline.open() as lines:
         rows = list(csv.DictReader(lines))
     start_millis = min(int(row["scheduled_epoch_ms"]) for row in rows)
@@ -136,7 +136,7 @@ def print_windows(timeline):
     print(f"{100 * missed_count / len(short_rows):.2f}% of the short queries missed 1 s")
 
 
-def main():
+def main() -> None:
     match sys.argv[1:]:
         case ["load", directory]:
             load_rows(pathlib.Path(directory).resolve())
