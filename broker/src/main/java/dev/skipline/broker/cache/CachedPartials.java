@@ -27,6 +27,18 @@ final class CachedPartials {
   /** A read waits for the entries of another that has at most so many times its rows. */
   private static final int MAX_AWAITED_READ_RATIO = 2;
 
+  /** The partials of so few rows need no merge on storage nodes, whatever their keys. */
+  private static final long MAX_SMALL_READ_ROWS = 1 << 18;
+
+  /** The same for a grouping whose partials have been small so far. */
+  private static final long MAX_SMALL_GROUPING_ROWS = 1 << 22;
+
+  /** An entry that is complete, or that another query computes. */
+  private record ForeignEntry(CacheUnit unit, ResultCache.Entry entry) {}
+
+  /** An owned entry whose result the shared cache has. */
+  private record SharedEntry(ResultCache.Entry entry, List<Batch> partials) {}
+
   private final PartScanner scanner;
   private final QueryContext context;
   private final ResultCache cache;
@@ -55,118 +67,208 @@ final class CachedPartials {
     cacheableBytes = 4 * cache.getMaxEntryBytes();
   }
 
-  /**
-   * Returns the reads still to scan: lookups, partial hours, and those that another query gave up
-   * computing.
-   */
-  List<PartRead> readThroughCache(List<PartRead> allReads, ScanOutput output) {
-    List<PartRead> uncached = new ArrayList<>();
-    List<PartRead> reads = new ArrayList<>();
-    allReads.forEach(read -> (read.isLookup() ? uncached : reads).add(read));
-    if (reads.isEmpty()) {
-      return uncached;
+  /** Returns whether the partials of {@code reads} certainly or very likely suit a broker. */
+  boolean hasSmallPartials(List<PartRead> reads, ScanOutput output) {
+    long rowCount = PartRead.sumRows(reads);
+    return rowCount <= MAX_SMALL_READ_ROWS
+        || (rowCount <= MAX_SMALL_GROUPING_ROWS
+            && getPartialSize(reads, output) == ResultCache.PartialSize.SMALL);
+  }
+
+  private ResultCache.PartialSize getPartialSize(List<PartRead> reads, ScanOutput output) {
+    return cache.getPartialSize(
+        ResultCache.Grouping.of(scanner.table(), groups, output),
+        reads.stream().mapToLong(read -> read.part().segments().size()).sum());
+  }
+
+  Read createRead(ScanOutput output) {
+    return new Read(output);
+  }
+
+  /** Reads parts of one projection, in three steps. It must be closed if one of them fails. */
+  final class Read implements AutoCloseable {
+    private final ScanOutput output;
+
+    /** Lookups, partial hours, and the units that no other query is going to supply. */
+    private final List<PartRead> uncachedReads = new ArrayList<>();
+
+    private final List<EntryBuilder> builders = new ArrayList<>();
+    private final List<ForeignEntry> foreignEntries = new ArrayList<>();
+    private final List<SharedEntry> sharedEntries = new ArrayList<>();
+    private @Nullable SharedPartials shared;
+    private @Nullable ScanStream stream;
+
+    private Read(ScanOutput output) {
+      this.output = output;
     }
-    ResultCache.PartialSize size =
-        cache.getPartialSize(
-            ResultCache.Grouping.of(scanner.table(), groups, output),
-            reads.stream().mapToLong(read -> read.part().segments().size()).sum());
-    List<PartRead> reusable =
-        size == ResultCache.PartialSize.LARGE
-            ? reads
-            : EdgeSplitter.splitReads(scanner.table(), reads, uncached);
-    Set<ResultCache.Key> missingKeys = new LinkedHashSet<>();
-    Predicate<ResultCache.Key> isLocal =
-        key -> {
-          boolean isCached = cache.hasEntry(key);
-          if (!isCached) {
-            missingKeys.add(key);
-          }
-          return isCached;
-        };
-    List<CacheUnit> units =
-        CacheUnit.divideReads(cache, scanner.table(), reusable, output, size, isLocal);
-    List<CacheUnit> missingUnits =
-        units.stream().filter(unit -> !isLocal.test(unit.key())).toList();
-    // Another broker may have divided the same parts otherwise, so all candidates are looked up.
-    SharedPartials shared =
-        SharedPartials.isWorthSharing(missingUnits)
-            ? SharedPartials.fetchKeys(
-                scanner, hashQueryShape(missingUnits.getFirst(), output), missingUnits, missingKeys)
-            : null;
-    if (shared != null && shared.hasAnyValue()) {
-      units =
-          CacheUnit.divideReads(
+
+    /** Takes what the caches have, and sends the requests for the rest. Waits for no query. */
+    void startScan(List<PartRead> allReads, boolean usesCache, boolean allowsRemoteMerge) {
+      List<PartRead> reads = new ArrayList<>();
+      allReads.forEach(read -> (usesCache && !read.isLookup() ? reads : uncachedReads).add(read));
+      if (!reads.isEmpty()) {
+        acquireEntries(divideReads(reads), PartRead.sumRows(reads));
+      }
+      // If the owner of a foreign entry gives up, one scan reads its parts and the uncached ones.
+      if (!builders.isEmpty()
+          || (!uncachedReads.isEmpty()
+              && foreignEntries.stream().noneMatch(foreign -> foreign.entry.isPending()))) {
+        sendRequests(allowsRemoteMerge);
+      }
+    }
+
+    private List<CacheUnit> divideReads(List<PartRead> reads) {
+      ResultCache.PartialSize size = getPartialSize(reads, output);
+      List<PartRead> reusable =
+          size == ResultCache.PartialSize.LARGE
+              ? reads
+              : EdgeSplitter.splitReads(scanner.table(), reads, uncachedReads);
+      Set<ResultCache.Key> missingKeys = new LinkedHashSet<>();
+      Predicate<ResultCache.Key> isLocal =
+          key -> {
+            boolean isCached = cache.hasEntry(key);
+            if (!isCached) {
+              missingKeys.add(key);
+            }
+            return isCached;
+          };
+      List<CacheUnit> units =
+          CacheUnit.divideReads(cache, scanner.table(), reusable, output, size, isLocal);
+      List<CacheUnit> missingUnits =
+          units.stream().filter(unit -> !isLocal.test(unit.key())).toList();
+      // Another broker may have divided the same parts otherwise, so all candidates are looked up.
+      SharedPartials fetched =
+          SharedPartials.isWorthSharing(missingUnits)
+              ? SharedPartials.fetchKeys(
+                  scanner,
+                  hashQueryShape(missingUnits.getFirst(), output),
+                  missingUnits,
+                  missingKeys)
+              : null;
+      shared = fetched;
+      return fetched == null || !fetched.hasAnyValue()
+          ? units
+          : CacheUnit.divideReads(
               cache,
               scanner.table(),
               reusable,
               output,
               size,
-              key -> cache.hasEntry(key) || shared.hasValue(key));
+              key -> cache.hasEntry(key) || fetched.hasValue(key));
     }
-    long rowCount = PartRead.sumRows(reads);
-    List<ResultCache.Entry> entries = new ArrayList<>(units.size());
-    try {
-      List<EntryBuilder> builders = new ArrayList<>();
+
+    private void acquireEntries(List<CacheUnit> units, long rowCount) {
       for (CacheUnit unit : units) {
-        entries.add(cache.acquireEntry(unit.key(), rowCount));
-        if (entries.getLast().isOwned()) {
-          builders.add(new EntryBuilder(unit, entries.getLast()));
+        ResultCache.Entry entry = cache.acquireEntry(unit.key(), rowCount);
+        if (entry.isOwned()) {
+          // It is a builder first, so that a failure to decode abandons it.
+          builders.add(new EntryBuilder(unit, entry, shared));
+          List<Batch> partials = shared == null ? null : shared.findPartials(unit);
+          if (partials != null) {
+            sharedEntries.add(new SharedEntry(builders.removeLast().entry, partials));
+          }
+        } else if (entry.hasLargerOwner(MAX_AWAITED_READ_RATIO * rowCount)) {
+          // Nodes serve a much larger scan last, and under overload not at all.
+          uncachedReads.addAll(unit.reads());
+        } else {
+          foreignEntries.add(new ForeignEntry(unit, entry));
         }
       }
-      if (!builders.isEmpty()) {
-        fillEntries(builders, shared, uncached, output);
-      }
-    } finally {
-      entries.forEach(entry -> entry.abandon(context));
     }
-    for (int i = 0; i < units.size() && !receiver.hasStopped(); i++) {
-      ResultCache.Entry entry = entries.get(i);
-      // Nodes serve a much larger scan last, and under overload not at all.
-      if (entry.hasLargerOwner(MAX_AWAITED_READ_RATIO * rowCount)) {
-        uncached.addAll(units.get(i).reads());
-        continue;
-      }
-      List<Batch> partials = entry.isOwned() ? List.of() : entry.awaitResult(context);
-      if (partials == null) {
-        uncached.addAll(units.get(i).reads());
-      } else {
-        partials.forEach(consumer);
-      }
-    }
-    return uncached;
-  }
 
-  /**
-   * Takes the entries that another broker has shared, and computes and shares the others. If that
-   * takes a scan, it also scans and clears {@code partialHourReads}.
-   */
-  private void fillEntries(
-      List<EntryBuilder> builders,
-      @Nullable SharedPartials shared,
-      List<PartRead> partialHourReads,
-      ScanOutput output) {
-    List<EntryBuilder> missing = new ArrayList<>();
-    for (EntryBuilder builder : builders) {
-      List<Batch> partials = shared == null ? null : shared.findPartials(builder.unit);
-      if (partials == null) {
-        builder.shared = shared;
-        missing.add(builder);
-      } else {
-        builder.entry.publishResult(partials, context);
-        partials.forEach(consumer);
+    private void sendRequests(boolean allowsRemoteMerge) {
+      List<PartRead> reads = new ArrayList<>();
+      IntArrayList resultGroups = new IntArrayList();
+      for (int index = 0; index < builders.size(); index++) {
+        for (PartRead read : builders.get(index).unit.reads()) {
+          reads.add(read);
+          resultGroups.add(index);
+        }
       }
+      reads.addAll(uncachedReads);
+      uncachedReads.forEach(_ -> resultGroups.add(builders.size()));
+      uncachedReads.clear();
+      stream =
+          scanner
+              .storage()
+              .startScan(scanner.pruner().planTasks(reads, resultGroups::getInt), output, context);
+      if (allowsRemoteMerge) {
+        receiver.allowRemoteMerge(stream);
+      }
+      stream.sendRequests();
     }
-    if (!missing.isEmpty()) {
-      computeEntries(missing, partialHourReads, output);
-      partialHourReads.clear();
-      if (receiver.hasStopped()) {
+
+    /** Receives the results of the scan. It then owns no entry. */
+    void finishScan() {
+      for (SharedEntry fetched : sharedEntries) {
+        fetched.entry.publishResult(fetched.partials, context);
+        fetched.partials.forEach(consumer);
+      }
+      if (stream != null && !receiver.hasStopped()) {
+        ScanStream started = stream;
+        stream = null;
+        receivePartials(started);
+      }
+      close();
+    }
+
+    private void receivePartials(ScanStream started) {
+      boolean receivedAll =
+          receiver.drainStream(
+              started,
+              partial -> {
+                if (partial.resultGroup() < builders.size()) {
+                  builders.get(partial.resultGroup()).addPartial(partial);
+                } else {
+                  consumer.accept(partial.batch());
+                }
+              });
+      if (builders.isEmpty()) {
         return;
       }
-      cache.recordPartialBytes(
-          ResultCache.Grouping.of(scanner.table(), groups, output), largestPartialBytes);
+      largestPartialBytes = receivedAll ? largestPartialBytes : Long.MAX_VALUE;
+      for (EntryBuilder builder : builders) {
+        builder.complete &= receivedAll;
+        builder.flushPartials();
+      }
+      if (!receiver.hasStopped()) {
+        cache.recordPartialBytes(
+            ResultCache.Grouping.of(scanner.table(), groups, output), largestPartialBytes);
+        if (shared != null) {
+          shared.storeOffers();
+        }
+      }
     }
-    if (shared != null) {
-      shared.storeOffers();
+
+    /** Waits for the entries of other queries, and scans whatever is left. */
+    void readRemainder() {
+      for (ForeignEntry foreign : foreignEntries) {
+        if (receiver.hasStopped()) {
+          return;
+        }
+        List<Batch> partials = foreign.entry.awaitResult(context);
+        if (partials == null) {
+          uncachedReads.addAll(foreign.unit.reads());
+        } else {
+          partials.forEach(consumer);
+        }
+      }
+      if (!uncachedReads.isEmpty() && !receiver.hasStopped()) {
+        sendRequests(true);
+        finishScan();
+      }
+    }
+
+    @Override
+    public void close() {
+      if (stream != null) {
+        stream.close();
+        stream = null;
+      }
+      builders.forEach(builder -> builder.entry.abandon(context));
+      builders.clear();
+      sharedEntries.forEach(fetched -> fetched.entry.abandon(context));
+      sharedEntries.clear();
     }
   }
 
@@ -186,43 +288,11 @@ final class CachedPartials {
     return cache.createPartialPlan(filter, output).digest().asInt();
   }
 
-  private void computeEntries(
-      List<EntryBuilder> builders, List<PartRead> partialHourReads, ScanOutput output) {
-    List<PartRead> reads = new ArrayList<>();
-    IntArrayList resultGroups = new IntArrayList();
-    for (int i = 0; i < builders.size(); i++) {
-      for (PartRead read : builders.get(i).unit.reads()) {
-        reads.add(read);
-        resultGroups.add(i);
-      }
-    }
-    reads.addAll(partialHourReads);
-    partialHourReads.forEach(_ -> resultGroups.add(builders.size()));
-    boolean receivedAll =
-        receiver.drainStream(
-            scanner
-                .storage()
-                .startScan(
-                    scanner.pruner().planTasks(reads, resultGroups::getInt), output, context),
-            partial -> {
-              if (partial.resultGroup() < builders.size()) {
-                builders.get(partial.resultGroup()).addPartial(partial);
-              } else {
-                consumer.accept(partial.batch());
-              }
-            });
-    largestPartialBytes = receivedAll ? largestPartialBytes : Long.MAX_VALUE;
-    for (EntryBuilder builder : builders) {
-      builder.complete &= receivedAll;
-      builder.flushPartials();
-    }
-  }
-
   /** Holds the partials of one cache unit until all have arrived. */
   private final class EntryBuilder {
     final CacheUnit unit;
     final ResultCache.Entry entry;
-    @Nullable SharedPartials shared;
+    final @Nullable SharedPartials shared;
     long receivedBytes;
     List<Batch> partials = new ArrayList<>();
     long byteCount;
@@ -230,7 +300,8 @@ final class CachedPartials {
     /** Whether {@code partials} holds everything received for the unit. */
     boolean complete = true;
 
-    EntryBuilder(CacheUnit unit, ResultCache.Entry entry) {
+    EntryBuilder(CacheUnit unit, ResultCache.Entry entry, @Nullable SharedPartials shared) {
+      this.shared = shared;
       this.unit = unit;
       this.entry = entry;
     }

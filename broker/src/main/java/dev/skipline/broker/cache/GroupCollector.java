@@ -11,6 +11,7 @@ import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.database.QueryContext;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class GroupCollector implements AutoCloseable {
   private final PartialReceiver receiver;
   private final CachedPartials cachedPartials;
   private final boolean requiresOneTable;
+  private final List<CachedPartials.Read> startedReads = new ArrayList<>();
 
   /** With {@code requiresOneTable}, it stops once the groups outgrow a hash table. */
   public GroupCollector(
@@ -37,24 +39,47 @@ public final class GroupCollector implements AutoCloseable {
   }
 
   /**
+   * Like {@link #addReads}, which must follow. If the partials are known to be small, it only
+   * starts their scan, which then shares its round trip with the next one.
+   */
+  public void addRollupReads(List<PartRead> reads, ScanOutput output) {
+    boolean isSmall = cachedPartials.hasSmallPartials(reads, output);
+    startRead(reads, output, !isSmall);
+    if (!isSmall) {
+      finishReads();
+    }
+  }
+
+  /**
    * Adds the rows of {@code reads}; {@code output} yields partial batches of the query's layout.
    */
   public void addReads(List<PartRead> reads, ScanOutput output) {
+    startRead(reads, output, true);
+    finishReads();
+  }
+
+  /** Only one running scan at a time may have {@code allowsRemoteMerge}. */
+  private void startRead(List<PartRead> reads, ScanOutput output, boolean allowsRemoteMerge) {
     if (hasTooManyGroups()) {
       return;
     }
     List<PartRead> unanswered =
         SynopsisAggregates.answerReads(scanner, reads, output, merger::addPartial);
-    List<PartRead> uncached =
+    CachedPartials.Read read = cachedPartials.createRead(output);
+    startedReads.add(read);
+    read.startScan(
+        unanswered,
         context.isCacheEnabled()
-                && (output.isTruncated()
-                    || !scanner.expectsRemoteMerge(groups, PartRead.sumRows(unanswered)))
-            ? cachedPartials.readThroughCache(unanswered, output)
-            : unanswered;
-    if (!uncached.isEmpty() && !hasTooManyGroups()) {
-      receiver.drainStream(
-          scanner.startScan(uncached, output), partial -> merger.addPartial(partial.batch()));
-    }
+            && (output.isTruncated()
+                || !scanner.expectsRemoteMerge(groups, PartRead.sumRows(unanswered))),
+        allowsRemoteMerge);
+  }
+
+  private void finishReads() {
+    // No read waits for the entries of other queries while another still owns some.
+    startedReads.forEach(CachedPartials.Read::finishScan);
+    startedReads.forEach(CachedPartials.Read::readRemainder);
+    startedReads.clear();
   }
 
   private boolean hasOutgrownTable() {
@@ -97,6 +122,7 @@ public final class GroupCollector implements AutoCloseable {
 
   @Override
   public void close() {
+    startedReads.forEach(CachedPartials.Read::close);
     receiver.close();
     merger.close();
   }

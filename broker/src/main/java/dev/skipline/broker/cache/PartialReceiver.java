@@ -24,13 +24,17 @@ final class PartialReceiver implements AutoCloseable {
     this.stopCondition = stopCondition;
   }
 
+  /** Lets the partials of {@code stream} stay on storage nodes, unless those of another do. */
+  void allowRemoteMerge(ScanStream stream) {
+    if (remoteStream == null) {
+      stream.allowRemoteMerge(groups);
+    }
+  }
+
   /** Returns whether {@code consumer} received all partials, with none left on storage nodes. */
   boolean drainStream(ScanStream stream, Consumer<ScanStream.Partial> consumer) {
     boolean isRemote = false;
     try {
-      if (remoteStream == null) {
-        stream.allowRemoteMerge(groups);
-      }
       for (ScanStream.Partial partial = stream.readPartial();
           partial != null;
           partial = stream.readPartial()) {

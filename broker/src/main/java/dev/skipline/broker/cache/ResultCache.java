@@ -253,6 +253,10 @@ public final class ResultCache {
       return owned;
     }
 
+    boolean isPending() {
+      return !result.isDone();
+    }
+
     /** Returns whether its owner still works on a read of more than {@code rowCount} rows. */
     boolean hasLargerOwner(long rowCount) {
       return !result.isDone()

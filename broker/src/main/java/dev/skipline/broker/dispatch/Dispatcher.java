@@ -157,13 +157,18 @@ public final class Dispatcher<T> implements AutoCloseable {
     return running.size();
   }
 
+  /** Sends the assigned tasks. Their replies, retries and hedges wait for {@link #awaitReply}. */
+  public void sendRequests() {
+    while (running.size() < maxRequestCount && !unsent.isEmpty()) {
+      sendAttempt(unsent.removeFirst());
+    }
+  }
+
   /** Returns the next accepted reply, or null once every task has been in one. */
   public @Nullable Accepted<T> awaitReply() {
     while (remainingTaskCount > 0) {
       context.checkCancellation();
-      while (running.size() < maxRequestCount && !unsent.isEmpty()) {
-        sendAttempt(unsent.removeFirst());
-      }
+      sendRequests();
       startFetches();
       checkState(!running.isEmpty(), "%s tasks have no request", remainingTaskCount);
       Attempt<T> attempt = replied.pollEvent(RoutingPolicy.HEDGE_CHECK_NANOS);

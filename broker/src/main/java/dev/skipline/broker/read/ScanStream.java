@@ -21,6 +21,9 @@ public interface ScanStream extends AutoCloseable {
    */
   @Nullable Partial readPartial();
 
+  /** Starts the work without waiting. Otherwise the first {@link #readPartial} does. */
+  default void sendRequests() {}
+
   /**
    * Lets large partials of {@code groups} stay on the storage nodes instead of appearing in this
    * stream.

@@ -362,6 +362,11 @@ public final class DistributedScan
   }
 
   @Override
+  public void sendRequests() {
+    dispatcher.sendRequests();
+  }
+
+  @Override
   public @Nullable Partial readPartial() {
     while (partials.isEmpty()) {
       if (exceedsGroupLimit) {

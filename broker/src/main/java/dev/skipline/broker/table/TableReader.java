@@ -248,7 +248,7 @@ public final class TableReader {
     }
     try (GroupCollector collector = new GroupCollector(scanner, cache, groups, false)) {
       for (RollupPlan.Step step : rollups.steps()) {
-        collector.addReads(step.reads(), step.output());
+        collector.addRollupReads(step.reads(), step.output());
       }
       collector.addReads(reads, groups);
       RemotePartials remote = collector.takeRemotePartials(groupQuery);
