@@ -118,9 +118,13 @@ public final class PlanResults {
 
   private BatchCursor readShared(ResultCache.@Nullable Key key, Supplier<BatchCursor> source) {
     SharedCache shared = storage.getSharedCache();
-    if (key != null && shared != null) {
+    if (key != null && shared != null && !costs.isClaimWorthAwaiting(shape)) {
+      claim =
+          shared.startClaim(key.computeDigest(), context, isHit -> costs.recordClaim(shape, isHit));
+    } else if (key != null && shared != null) {
       claim = shared.claimValue(key.computeDigest(), context);
       byte[] value = claim.findValue();
+      costs.recordClaim(shape, value != null);
       if (value != null && value.length > 0) {
         return BatchCursor.of(SharedPartials.decodeValue(value, context));
       }

@@ -4,6 +4,7 @@ import dev.skipline.planner.database.QueryContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,4 +35,11 @@ public interface SharedCache {
 
   /** Looks up {@code key}. It waits while another broker that is alive computes the value. */
   Claim claimValue(String key, QueryContext context);
+
+  /**
+   * Like {@link #claimValue}, for a caller that computes the value in any case. It does not wait.
+   *
+   * @param hitListener learns on another thread whether the value existed or was being computed
+   */
+  Claim startClaim(String key, QueryContext context, Consumer<Boolean> hitListener);
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,22 +50,26 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
 
   private CachedValues sendLookup(
       int partition, CacheKeys keys, Duration timeout, QueryContext context) {
+    return context.awaitResult(
+        startLookup(partition, keys, timeout, context), ElapsedTime.Wait.SHARED_RESULT);
+  }
+
+  private CompletableFuture<CachedValues> startLookup(
+      int partition, CacheKeys keys, Duration timeout, QueryContext context) {
     CachedValues miss = new CachedValues(Map.of());
     RoutedNode node = router.findCacheNode(partition);
     if (node == null) {
-      return miss;
+      return CompletableFuture.completedFuture(miss);
     }
     context.getStatistics().addContactedNode(node.getId());
-    return context.awaitResult(
-        router
+    return router
             .getClient()
             .callTask(
                 node.getAddress(),
                 TaskRequest.encode(ReadProtocol.FETCH_CACHED, keys),
                 context.createTaskContext(),
                 timeout)
-            .exceptionally(_ -> miss),
-        ElapsedTime.Wait.SHARED_RESULT);
+            .exceptionally(_ -> miss);
   }
 
   @Override
@@ -92,8 +97,7 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
 
   @Override
   public Claim claimValue(String key, QueryContext context) {
-    CacheKeys request =
-        new CacheKeys(List.of(key), ThreadLocalRandom.current().nextLong() | 1, false);
+    CacheKeys request = createClaimRequest(key);
     long endNanos = System.nanoTime() + MAX_CLAIM_WAIT.toNanos();
     CachedValues reply;
     do {
@@ -102,6 +106,22 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
     RemoteClaim claim = new RemoteClaim(request, reply.values().get(key));
     claim.scheduleRenewal();
     return claim;
+  }
+
+  @Override
+  public Claim startClaim(String key, QueryContext context, Consumer<Boolean> hitListener) {
+    CacheKeys request = createClaimRequest(key);
+    var _ =
+        startLookup(key.hashCode(), request, claimTimeout, context)
+            .thenApply(reply -> reply.isClaimed() || !reply.values().isEmpty())
+            .thenAccept(hitListener);
+    RemoteClaim claim = new RemoteClaim(request, null);
+    claim.scheduleRenewal();
+    return claim;
+  }
+
+  private static CacheKeys createClaimRequest(String key) {
+    return new CacheKeys(List.of(key), ThreadLocalRandom.current().nextLong() | 1, false);
   }
 
   private final class RemoteClaim implements Claim {

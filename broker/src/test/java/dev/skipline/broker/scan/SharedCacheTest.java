@@ -44,6 +44,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -101,6 +102,12 @@ class SharedCacheTest {
     public Claim claimValue(String key, QueryContext context) {
       waitUntil(() -> cluster.router.findCacheNode(key.hashCode()) != null);
       return new RemoteSharedCache(cluster.router, TIMEOUT).claimValue(key, context);
+    }
+
+    @Override
+    public Claim startClaim(String key, QueryContext context, Consumer<Boolean> hitListener) {
+      waitUntil(() -> cluster.router.findCacheNode(key.hashCode()) != null);
+      return new RemoteSharedCache(cluster.router, TIMEOUT).startClaim(key, context, hitListener);
     }
 
     private static void waitUntil(BooleanSupplier condition) {
@@ -200,6 +207,27 @@ class SharedCacheTest {
               readPlan(
                   cluster, ReadCluster.createContext(), caches.getLast(), () -> createResult(2)))
           .containsExactly(2L);
+    }
+  }
+
+  @Test
+  void unawaitedClaimSharesItsValueAndReportsHits() throws Exception {
+    try (ReadCluster cluster =
+        new ReadCluster(directory, 1, 10, ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      SharedCache cache = new SynchronousCacheStorage(cluster);
+      CompletableFuture<Boolean> isFirstHit = new CompletableFuture<>();
+      try (var claim = cache.startClaim("key", ReadCluster.createContext(), isFirstHit::complete)) {
+        assertThat(isFirstHit.join()).isFalse();
+        claim.storeValue(new byte[] {7});
+      }
+      SynchronousCacheStorage.waitUntil(() -> {
+        try (var claim = cache.claimValue("key", ReadCluster.createContext())) {
+          return claim.findValue() != null;
+        }
+      });
+      CompletableFuture<Boolean> isSecondHit = new CompletableFuture<>();
+      cache.startClaim("key", ReadCluster.createContext(), isSecondHit::complete).close();
+      assertThat(isSecondHit.join()).isTrue();
     }
   }
 
