@@ -63,13 +63,13 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
     }
     context.getStatistics().addContactedNode(node.getId());
     return router
-            .getClient()
-            .callTask(
-                node.getAddress(),
-                TaskRequest.encode(ReadProtocol.FETCH_CACHED, keys),
-                context.createTaskContext(),
-                timeout)
-            .exceptionally(_ -> miss);
+        .getClient()
+        .callTask(
+            node.getAddress(),
+            TaskRequest.encode(ReadProtocol.FETCH_CACHED, keys),
+            context.createTaskContext(),
+            timeout)
+        .exceptionally(_ -> miss);
   }
 
   @Override

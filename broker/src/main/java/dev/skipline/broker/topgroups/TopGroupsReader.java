@@ -152,7 +152,8 @@ public record TopGroupsReader(
     try (GroupCollector collector =
         new GroupCollector(scanner, cache, TruncatedPartials.addBoundColumns(groups), true)) {
       for (RollupPlan.Step step : rollups.steps()) {
-        collector.addRollupReads(step.reads(), new ScanOutput.LeadingGroups(step.output(), ranking));
+        collector.addRollupReads(
+            step.reads(), new ScanOutput.LeadingGroups(step.output(), ranking));
       }
       collector.addReads(reads, new ScanOutput.LeadingGroups(groups, ranking));
       return collector.hasTooManyGroups()
