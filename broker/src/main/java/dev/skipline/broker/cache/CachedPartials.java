@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedPartials {
   /** A read waits for the entries of another that has at most so many times its rows. */
-  private static final int MAX_AWAITED_READ_RATIO = 2;
+  static final int MAX_AWAITED_READ_RATIO = 2;
 
   /** The partials of so few rows need no merge on storage nodes, whatever their keys. */
   private static final long MAX_SMALL_READ_ROWS = 1 << 18;

@@ -5,6 +5,7 @@ import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
@@ -148,7 +149,23 @@ public record PartPruner(
   public List<ScanTask> planTasks(List<PartRead> reads, IntUnaryOperator resultGroups) {
     List<ScanTask> tasks = pruneParts(reads, resultGroups, context.getStatistics());
     observer.recordScan(reads, tasks);
+    int dayCount = ScanTask.countDays(tasks);
+    context.recordScannedDays(
+        dayCount > QueryContext.MAX_NARROW_DAY_COUNT && isSelective(reads, tasks) ? 1 : dayCount);
     return tasks;
+  }
+
+  /**
+   * Whether a scan of many days is expected as quickly as that of one: pruning has left at most a
+   * mean day's rows, or it looks up a few keys.
+   */
+  private boolean isSelective(List<PartRead> reads, List<ScanTask> tasks) {
+    PartSet base = table.getParts(Projection.BASE_ID);
+    return context.isPruningEnabled()
+        && ((ScanTask.sumRows(tasks) * base.getPartsByDay().size() <= base.getRowCount()
+                && tasks.stream()
+                    .allMatch(task -> task.part().projectionId() == Projection.BASE_ID))
+            || KeyLists.isKeyLookup(this, reads));
   }
 
   /** Returns the rows in the chunks of {@code reads} that may match. */
