@@ -106,6 +106,7 @@ public final class Dispatcher<T> implements AutoCloseable {
   private final Hedger<T> hedger;
   private final @Nullable WorkStealer<T> stealer;
   private final StageClient client;
+  private final long createdNanos = System.nanoTime();
 
   private final Set<Attempt<T>> running = new LinkedHashSet<>();
   private final Deque<Attempt<T>> unsent = new ArrayDeque<>();
@@ -157,16 +158,26 @@ public final class Dispatcher<T> implements AutoCloseable {
     return running.size();
   }
 
+  /** Sends the assigned tasks. Their replies, retries and hedges wait for {@link #awaitReply}. */
+  public void sendRequests() {
+    while (running.size() < maxRequestCount && !unsent.isEmpty()) {
+      sendAttempt(unsent.removeFirst());
+    }
+  }
+
   /** Returns the next accepted reply, or null once every task has been in one. */
   public @Nullable Accepted<T> awaitReply() {
     while (remainingTaskCount > 0) {
       context.checkCancellation();
-      while (running.size() < maxRequestCount && !unsent.isEmpty()) {
-        sendAttempt(unsent.removeFirst());
-      }
+      sendRequests();
       startFetches();
       checkState(!running.isEmpty(), "%s tasks have no request", remainingTaskCount);
-      Attempt<T> attempt = replied.pollEvent(RoutingPolicy.HEDGE_CHECK_NANOS);
+      Attempt<T> attempt =
+          replied.pollEvent(
+              Math.clamp(
+                  (System.nanoTime() - createdNanos) / RoutingPolicy.CHECK_AGE_DIVISOR,
+                  RoutingPolicy.HEDGE_CHECK_NANOS,
+                  RoutingPolicy.MAX_HEDGE_CHECK_NANOS));
       Accepted<T> accepted =
           attempt != null && running.contains(attempt) ? handleEvent(attempt) : null;
       if (accepted != null) {

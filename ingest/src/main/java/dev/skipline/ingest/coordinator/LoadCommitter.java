@@ -18,6 +18,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.formats.RowExtent;
 import dev.skipline.ingest.rewrite.RangeRewriter;
 import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.ingest.rewrite.RewritePlan;
@@ -27,7 +28,9 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -64,16 +67,18 @@ final class LoadCommitter {
       Commit.NewLoad load,
       List<Part> loadParts,
       RemovalTargets replacedLoads,
+      LoadContent content,
       DuplicateCheck duplicates,
       RevivalCheck revivals,
       @Nullable RangeOverwrite overwrite) {
+    RowExtent rows = measureRows(loadParts);
     try {
       return commitWithRetries(state -> {
-        Commit commit =
-            prepareLoad(
-                state, duplicates.checkLoad(state, load), loadParts, replacedLoads, overwrite);
-        revivals.checkCommit(state, commit, !replacedLoads.loadIds().isEmpty());
-        return commit;
+        Commit.NewLoad checkedLoad =
+            content.describeQueries(
+                state, job.getSchema().id(), duplicates.checkLoad(state, load), rows);
+        Commit commit = prepareLoad(state, checkedLoad, loadParts, replacedLoads, overwrite);
+        return revivals.checkCommit(state, commit, rows, !replacedLoads.loadIds().isEmpty());
       });
     } catch (SqlException failure) {
       boolean isRefusal =
@@ -89,6 +94,33 @@ final class LoadCommitter {
       }
       throw failure;
     }
+  }
+
+  /** The main day of the result is a stray day only if all rows are stray. */
+  private static RowExtent measureRows(List<Part> loadParts) {
+    List<Part> baseParts =
+        loadParts.stream().filter(part -> part.projectionId() == Projection.BASE_ID).toList();
+    Map<Integer, Long> rowCountsByDay =
+        baseParts.stream()
+            .collect(Collectors.groupingBy(Part::day, Collectors.summingLong(Part::rowCount)));
+    return baseParts.stream()
+        .sorted(Comparator.comparingInt(Part::day))
+        .map(part ->
+            part.day() == Part.NO_DAY
+                ? new RowExtent(
+                    part.rowCount(),
+                    Long.MAX_VALUE,
+                    Long.MIN_VALUE,
+                    part.day(),
+                    rowCountsByDay.getOrDefault(part.day(), 0L))
+                : new RowExtent(
+                    part.rowCount(),
+                    part.minTime(),
+                    part.maxTime(),
+                    part.day(),
+                    part.isStray() ? 0 : rowCountsByDay.getOrDefault(part.day(), 0L)))
+        .reduce(RowExtent::merge)
+        .orElse(RowExtent.EMPTY);
   }
 
   private Commit prepareLoad(
@@ -151,7 +183,7 @@ final class LoadCommitter {
     return completed;
   }
 
-  private static void checkUpgraded(CatalogState state, String operation) {
+  static void checkUpgraded(CatalogState state, String operation) {
     if (state.featureLevel() < LoadRecord.FEATURE_LEVEL) {
       throw SqlException.of(
           SqlState.FEATURE_NOT_SUPPORTED,

@@ -1,8 +1,13 @@
 package dev.skipline.ingest.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import dev.skipline.catalog.state.LoadExpiry;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.SourceSummary;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
@@ -13,6 +18,11 @@ import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.storage.part.Part;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares files with a load that lacks an entry for some of its files, after nothing has matched
@@ -23,7 +33,36 @@ final class PossibleDuplicates {
   /** The offsets of two time zones differ by up to 26 hours. */
   private static final int MAX_DAY_SHIFT = 2;
 
+  static final String EXPIRY_REMEDY =
+      "to add such rows anyway, use COPY or INSERT without a load ID and without replacing anything, and repeat any DELETE";
+
   private PossibleDuplicates() {}
+
+  /** Returns whether {@code extent} may be that of an input whose load record has expired. */
+  static boolean hasExpiredMainDay(Map<String, LoadRecord> loads, @Nullable RowExtent extent) {
+    return extent != null && extent.hasTimes() && LoadExpiry.isExpiredDay(loads, extent.mainDay());
+  }
+
+  /** Throws UNIQUE_VIOLATION if one of {@code files} may be in a load whose record has expired. */
+  static void checkExpiredFiles(List<FileDigest> files, Map<String, LoadRecord> loads) {
+    // A record outlives its files if it has rows without a time, or of later days.
+    Set<Integer> remainingDays =
+        loads.values().stream()
+            .filter(LoadRecord::hasExpiredFiles)
+            .flatMap(load -> load.days().stream())
+            .collect(Collectors.toSet());
+    for (FileDigest file : files) {
+      RowExtent extent = file.extent();
+      if (hasExpiredMainDay(loads, extent)
+          || (extent != null && remainingDays.contains(extent.mainDay()))) {
+        throw SqlException.of(
+            SqlState.UNIQUE_VIOLATION,
+            "%s may be a file of a load whose record has expired; omit the file, or, %s",
+            file.name(),
+            EXPIRY_REMEDY);
+      }
+    }
+  }
 
   /** Throws UNIQUE_VIOLATION if {@code load} may hold one of {@code files} without an entry. */
   static void checkFiles(
@@ -58,7 +97,7 @@ final class PossibleDuplicates {
     }
     for (LoadRecord copy : sources.isComplete() ? List.<LoadRecord>of() : sources.copies()) {
       for (FileDigest file : content.files()) {
-        if (isNearDays(file, copy, schema) && !beginsAfter(file, copy, schema)) {
+        if (isNearDays(file, copy, schema) && !beginsAfter(file.extent(), copy, schema)) {
           throw createCopyRefusal(
               file,
               "may be a file of a table that can no longer be compared, and was read by",
@@ -68,9 +107,47 @@ final class PossibleDuplicates {
     }
   }
 
-  /** Lets the files that follow a copy of a table load, even on the day of the copy. */
-  private static boolean beginsAfter(FileDigest file, LoadRecord copy, TableSchema schema) {
+  /** Returns whether {@code load} has rows of the main day of {@code extent}. */
+  static boolean hasMainDay(LoadRecord load, @Nullable RowExtent extent) {
+    return extent == null
+        || load.days().contains(extent.hasTimes() ? extent.mainDay() : Part.NO_DAY);
+  }
+
+  /** Returns whether {@code copy} may hold {@code rows}, given that a source has their load ID. */
+  static boolean mayHoldRows(LoadRecord copy, RowExtent rows, TableSchema schema) {
+    return (hasMainDay(copy, rows) || (rows.hasTimes() && mayBeStray(rows, copy)))
+        && !beginsAfter(rows, copy, schema);
+  }
+
+  /**
+   * Returns whether the times of {@code file} allow it to be in a source of {@code copy}, which may
+   * lack all of its rows.
+   *
+   * @param allowsShift whether another time zone may have moved its times by up to a day
+   */
+  static boolean mayBeInSources(
+      FileDigest file, LoadRecord copy, TableSchema schema, boolean allowsShift) {
     RowExtent extent = file.extent();
+    SourceSummary summary = requireNonNull(copy.findSourceSummary());
+    Long firstTime = summary.firstTime();
+    Long lastTime = summary.lastTime();
+    if (extent == null || !extent.hasTimes() || firstTime == null || lastTime == null) {
+      return true;
+    }
+    long unitMicros = LoadOrigin.getTimeUnitMicros(schema);
+    long shiftMicros = allowsShift ? Timestamps.MICROS_PER_DAY : 0;
+    // A row with a wrong time can put lastTime years after the copy.
+    return (extent.mainDay() <= TimeUnit.MILLISECONDS.toDays(copy.commitTimeMillis())
+            || hasMainDay(copy, extent))
+        && extent.minTime()
+            >= Math.floorDiv(LongMath.saturatedSubtract(firstTime, shiftMicros), unitMicros)
+        && extent.maxTime()
+            <= Math.floorDiv(LongMath.saturatedAdd(lastTime, shiftMicros), unitMicros);
+  }
+
+  /** Lets the files that follow a copy of a table load, even on the day of the copy. */
+  private static boolean beginsAfter(
+      @Nullable RowExtent extent, LoadRecord copy, TableSchema schema) {
     LoadOrigin origin = copy.origin();
     Long lastTime = origin == null ? null : origin.lastTime();
     return extent != null
