@@ -2,8 +2,8 @@ package dev.skipline.planner.database;
 
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.storage.part.Table;
 import java.util.List;
-import java.util.Set;
 
 /** An open load that also takes the rows of queries. */
 public interface TableLoad extends CopyLoad {
@@ -13,6 +13,15 @@ public interface TableLoad extends CopyLoad {
    */
   long appendRows(BatchCursor rows, List<Column> columns, QueryContext context);
 
-  /** Records that the load's rows may be copies of rows of {@code tableIds}. */
-  default void addSourceTables(Set<Long> tableIds) {}
+  /**
+   * Records that the load's rows may be copies of rows of {@code tables}, which is not empty.
+   *
+   * @param text the statement that reads them, and its parameters
+   */
+  default void addQuery(List<Table> tables, String text) {}
+
+  /** After the commit, returns whether an earlier one had inserted the same rows under its ID. */
+  default boolean isRetriedInsert() {
+    return false;
+  }
 }
