@@ -1,7 +1,5 @@
 package dev.skipline.engine.aggregate;
 
-import dev.skipline.core.vector.BatchCursor;
-import org.jspecify.annotations.Nullable;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
@@ -11,6 +9,7 @@ import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hash aggregation on one thread. Aggregates with the same input and state type, such as {@code

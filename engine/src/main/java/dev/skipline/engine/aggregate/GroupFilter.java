@@ -1,9 +1,9 @@
 package dev.skipline.engine.aggregate;
 
-import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.engine.vector.Vectors;

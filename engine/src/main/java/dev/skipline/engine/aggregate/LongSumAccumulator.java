@@ -1,6 +1,5 @@
 package dev.skipline.engine.aggregate;
 
-import org.jspecify.annotations.Nullable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -26,6 +25,7 @@ import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exact sum of integers or unscaled decimals. States: count, low, high, where the sum is {@code

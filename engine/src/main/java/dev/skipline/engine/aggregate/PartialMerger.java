@@ -152,8 +152,8 @@ public final class PartialMerger implements AutoCloseable {
   }
 
   /**
-   * Returns all final groups as {@link Aggregator#openTransientResults} does. Requires that they are
-   * not {@link #isPartitioned}.
+   * Returns all final groups as {@link Aggregator#openTransientResults} does. Requires that they
+   * are not {@link #isPartitioned}.
    */
   public BatchCursor openTransientResults() {
     return aggregator.openTransientResults();

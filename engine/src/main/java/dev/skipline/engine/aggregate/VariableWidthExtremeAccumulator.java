@@ -1,18 +1,18 @@
 package dev.skipline.engine.aggregate;
 
-import dev.skipline.engine.vector.Vectors;
-import dev.skipline.core.vector.UnboxedIntervals;
-import dev.skipline.core.vector.UnboxedDecimals;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.ByteWords;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.UnboxedDecimals;
+import dev.skipline.core.vector.UnboxedIntervals;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.Vectors;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The minimum or maximum of TEXT or OBJECT values. State: the value, or NULL. */
 final class VariableWidthExtremeAccumulator implements Accumulator {

@@ -1,7 +1,5 @@
 package dev.skipline.engine.exchange;
 
-import dev.skipline.engine.plan.GroupSelection;
-import org.jspecify.annotations.Nullable;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.Batch;
@@ -9,8 +7,10 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.partition.PackedRows;
+import dev.skipline.engine.plan.GroupSelection;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link GroupMerge} on one run of buckets after another, in a hash table that it reuses.

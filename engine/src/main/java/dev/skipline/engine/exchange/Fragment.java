@@ -1,11 +1,11 @@
 package dev.skipline.engine.exchange;
 
-import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.engine.plan.Plan;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

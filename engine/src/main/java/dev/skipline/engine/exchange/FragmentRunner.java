@@ -156,7 +156,8 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
     private boolean hasTooManyGroups;
 
     BucketMerger getMerger(int input, GroupMerge merge) {
-      return mergersByInput.computeIfAbsent(input, _ -> new BucketMerger(merge, fragment.aggregatesInput(), context.memory()));
+      return mergersByInput.computeIfAbsent(
+          input, _ -> new BucketMerger(merge, fragment.aggregatesInput(), context.memory()));
     }
 
     /**

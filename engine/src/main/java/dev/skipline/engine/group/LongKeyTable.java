@@ -1,13 +1,13 @@
 package dev.skipline.engine.group;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
 import static dev.skipline.engine.group.PackedKeyTable.BLOCK_ROWS;
 
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ScratchArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps rows of columns of longs to dense IDs in first-seen order. Rows are packed by the bounds of

@@ -2,16 +2,16 @@ package dev.skipline.engine.group;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import org.jspecify.annotations.Nullable;
-import jdk.incubator.vector.VectorOperators;
-import dev.skipline.storage.encoding.Species;
-import jdk.incubator.vector.VectorSpecies;
-import jdk.incubator.vector.LongVector;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.Species;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A linear-probing table of keys of a fixed number of 64-bit words, given as one array per word.
@@ -142,7 +142,8 @@ final class PackedKeyTable {
       return;
     }
     findFirstIndexes(input, count);
-    boolean skipsLookup = insert && hadManyNewKeys && (width <= 2 || slots.length <= MAX_CACHED_WORDS);
+    boolean skipsLookup =
+        insert && hadManyNewKeys && (width <= 2 || slots.length <= MAX_CACHED_WORDS);
     if (skipsLookup && slots.length >= MIN_PREFETCHED_WORDS) {
       prefetchWindows(count);
     }
@@ -447,7 +448,8 @@ final class PackedKeyTable {
     long hash = width > 2 ? firstWord : mixWord(0, firstWord);
     hash = width == 2 ? mixWord(hash, oldSlots[oldIndex + 1]) : hash;
     if (order != null) {
-      hash = applyOrder(order, order.word() == 0 ? firstWord : oldSlots[oldIndex + 1], slotBits, hash);
+      hash =
+          applyOrder(order, order.word() == 0 ? firstWord : oldSlots[oldIndex + 1], slotBits, hash);
     }
     int index = slotWidth * (int) (hash >>> -slotBits);
     while (slots[index] != 0) {

@@ -125,7 +125,8 @@ final class AggregateCursor extends ChainedCursor {
         if (evaluator == null) {
           aggregator.mergePartial(batch);
         } else {
-          aggregator.addInputWithScratch(evaluator.evaluateBatch(batch)::getColumn, batch.rowCount());
+          aggregator.addInputWithScratch(
+              evaluator.evaluateBatch(batch)::getColumn, batch.rowCount());
         }
         if (mayFinish
             && aggregator.getGroupCount() >= MAX_TABLE_GROUPS

@@ -1,10 +1,10 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.engine.vector.LongBounds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,9 +109,11 @@ final class KeyRanges {
     List<Chunk> chunks = listChunks(range);
     return new LongBounds(
         Math.max(
-            getMinKey(range), chunks.stream().mapToLong(Chunk::minKey).min().orElse(Long.MIN_VALUE)),
+            getMinKey(range),
+            chunks.stream().mapToLong(Chunk::minKey).min().orElse(Long.MIN_VALUE)),
         Math.min(
-            getMaxKey(range), chunks.stream().mapToLong(Chunk::maxKey).max().orElse(Long.MAX_VALUE)));
+            getMaxKey(range),
+            chunks.stream().mapToLong(Chunk::maxKey).max().orElse(Long.MAX_VALUE)));
   }
 
   List<Chunk> listChunks(int range) {

@@ -1,7 +1,5 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.engine.vector.LongBounds;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -20,6 +18,7 @@ import dev.skipline.engine.aggregate.GroupFilter;
 import dev.skipline.engine.aggregate.KeyedScan;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.DiskWaitListener;
@@ -32,6 +31,7 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -227,9 +227,7 @@ public final class KeyedAggregation implements AutoCloseable {
 
     /** Null unless the key of the index is a group key. */
     private final @Nullable RunAggregator runs =
-        keyed.groups().keys().contains(keyed.key())
-            ? new RunAggregator(aggregator, reader)
-            : null;
+        keyed.groups().keys().contains(keyed.key()) ? new RunAggregator(aggregator, reader) : null;
 
     /**
      * The partials of the ranges so far if the scan counts its key; null once they are returned.

@@ -1,11 +1,9 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.filter.FilterTranslator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ScratchArrays;
@@ -17,7 +15,9 @@ import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -133,7 +133,9 @@ final class ExchangeTasks {
                   groups.getRangeCount() / MIN_RANGES_PER_THREAD,
                   runner.fragment(),
                   task,
-                  () -> runner.runOnRows(groups.openCursor(runner.fragment().aggregatesInput()), output),
+                  () ->
+                      runner.runOnRows(
+                          groups.openCursor(runner.fragment().aggregatesInput()), output),
                   groups::discardRemaining);
               return groups.getStatistics();
             }
