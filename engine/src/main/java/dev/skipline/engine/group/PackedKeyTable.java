@@ -358,7 +358,7 @@ final class PackedKeyTable {
             low.and(keyBits).eq(key).toLong() | high.and(keyBits).eq(key).toLong() << WINDOW_WORDS;
         long empty = low.eq(0).toLong() | high.eq(0).toLong() << WINDOW_WORDS;
         long stops = ((equal & equal >>> 1) | empty) & 0x55;
-        index += Long.numberOfTrailingZeros(stops | 1 << 2 * WINDOW_WORDS);
+        index += Long.numberOfTrailingZeros(stops | 1 << (2 * WINDOW_WORDS));
       }
       index &= table.length - 1;
       long entry = table[index];
