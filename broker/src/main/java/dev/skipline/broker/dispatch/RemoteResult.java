@@ -1,5 +1,6 @@
 package dev.skipline.broker.dispatch;
 
+import dev.skipline.engine.aggregate.PartialSizes;
 import dev.skipline.broker.routing.RoutedNode;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.exchange.Partitioning;
@@ -18,11 +19,15 @@ public record RemoteResult(RoutedNode node, ReadProtocol.RetainedResult held, Li
     return node.getSilenceNanos() > ReadProtocol.MAX_SOURCE_SILENCE.toNanos();
   }
 
-  /** The keys of a result that is not partitioned yet are taken to be spread evenly. */
+  /** The keys of a result that reports no sizes are taken to be spread evenly. */
   @Override
   public long[] getBucketBytes() {
     if (held.bucketBytes() != null) {
       return held.bucketBytes();
+    }
+    if (held.partialSizes() != null) {
+      // These are estimates, so every bucket must get a task.
+      return Arrays.stream(held.partialSizes().bucketBytes()).map(bytes -> bytes + 1).toArray();
     }
     long[] bucketBytes = new long[Partitioning.BUCKET_COUNT];
     Arrays.fill(bucketBytes, Math.ceilDiv(sumBytes(), Partitioning.BUCKET_COUNT));
@@ -32,6 +37,16 @@ public record RemoteResult(RoutedNode node, ReadProtocol.RetainedResult held, Li
   @Override
   public long sumBytes() {
     return held.sumBytes();
+  }
+
+  /** Returns the sizes of all {@code results}, which hold groups with distinct counts. */
+  public static PartialSizes sumPartialSizes(List<RemoteResult> results) {
+    return results.stream()
+        .map(result ->
+            result.held.partialSizes() == null
+                ? PartialSizes.ofBuckets(result.getBucketBytes())
+                : result.held.partialSizes())
+        .reduce(PartialSizes.ofBuckets(new long[Partitioning.BUCKET_COUNT]), PartialSizes::plus);
   }
 
   public boolean mayHaveRows(PageRange range) {

@@ -329,7 +329,8 @@ public final class DistributedScan
                     && output instanceof ScanOutput.Groups grouping
                     && !grouping.keys().isEmpty(),
                 router.getFeatureLevel() >= PackedRows.COMPACT_TEXT_FEATURE_LEVEL,
-                scanId),
+                scanId,
+                router.getFeatureLevel()),
             filters.getPrefix());
     return new TaskRequest<>(
         request.method(),

@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
 
 /** Runs a {@link StagePlan.Compute}. */
 final class ComputeStage extends ConsumerStage {
+  private static final TaskLayout.Operators UNSPLIT_OPERATORS =
+      new TaskLayout.Operators(List.of(), -1, false, 0);
+
   private final Fragment fragment;
   private final List<Integer> divisibleInputs;
 
@@ -34,9 +37,7 @@ final class ComputeStage extends ConsumerStage {
 
   /** Returns the number of tasks for {@code outputs} if they can be divided evenly in any way. */
   static int countEvenTasks(StageContext context, List<StageOutput> outputs) {
-    return createLayout(
-            context, List.of(outputs), new TaskLayout.Operators(List.of(), -1, false, 0))
-        .countEvenTasks();
+    return createLayout(context, List.of(outputs), UNSPLIT_OPERATORS).countEvenTasks();
   }
 
   private static TaskLayout createLayout(
@@ -49,6 +50,14 @@ final class ComputeStage extends ConsumerStage {
       bytesByInput.add(StageOutput.sumBucketBytes(outputs));
       sourceCount += StageOutput.selectRemote(outputs).size();
     }
+    return createLayout(context, bytesByInput, sourceCount, operators);
+  }
+
+  private static TaskLayout createLayout(
+      StageContext context,
+      List<long[]> bytesByInput,
+      int sourceCount,
+      TaskLayout.Operators operators) {
     Router router = context.router();
     int coreCount =
         router.listHealthyNodeIds().stream()
@@ -113,6 +122,18 @@ final class ComputeStage extends ConsumerStage {
     GroupMerge merge = inputs.getFirst().getMerge();
     List<List<StageOutput>> outputs = inputs.stream().map(Stage::listOutputs).toList();
     long byteCount = StageOutput.sumBytes(outputs.getFirst());
+    if (merge != null && merge.shares() != null) {
+      List<RemoteResult> held = StageOutput.selectRemote(outputs.getFirst());
+      return createLayout(
+              context,
+              List.of(
+                  merge
+                      .shares()
+                      .estimateBucketBytes(StageOutput.sumBucketBytes(List.copyOf(held)))),
+              held.size(),
+              UNSPLIT_OPERATORS)
+          .createTasks();
+    }
     if (merge != null && merge.valueBucketCount() > 0) {
       return IntStream.range(0, merge.valueBucketCount())
           .mapToObj(bucket ->

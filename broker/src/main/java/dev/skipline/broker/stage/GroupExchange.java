@@ -1,7 +1,5 @@
 package dev.skipline.broker.stage;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
@@ -46,8 +44,8 @@ public final class GroupExchange implements RemoteMerger {
       List<Batch> brokerPartials,
       QueryContext queryContext) {
     StageContext context = createContext(queryContext);
-    ScanStage partials = ScanStage.ofPartials(context, scan, query, brokerPartials);
-    GroupMerge merge = requireNonNull(partials.getMerge());
+    GroupMerge merge = ScanStage.planMerge(context, scan, query);
+    ScanStage partials = ScanStage.ofPartials(context, scan, merge, brokerPartials);
     Fragment fragment = createFragment(query.groups(), merge.selection());
     BatchCursor cursor =
         gatherRows(

@@ -2,6 +2,7 @@ package dev.skipline.broker.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.StageOutput;
 import dev.skipline.broker.read.GroupQuery;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * a lost output are scanned again on other replicas, which gives each bucket the same rows.
  */
 final class ScanStage implements Stage {
+  /** With smaller shares, the tasks have more even sizes. */
+  private static final int SHARES_PER_TASK = 2;
+
   private final StageContext context;
   private final Supplier<DistributedScan> scanStarter;
   private final @Nullable GroupMerge merge;
@@ -74,19 +78,33 @@ final class ScanStage implements Stage {
     return new ScanStage(context, scanStarter, null);
   }
 
+  /** Decides how to merge the partial aggregates that a finished {@code scan} has left on nodes. */
+  static GroupMerge planMerge(StageContext context, DistributedScan scan, GroupQuery query) {
+    List<RemoteResult> held = scan.getRemoteResults().listResults();
+    ScanOutput.Groups layout = MergeLayouts.omitLookupTables(query.groups());
+    int taskCount = ComputeStage.countEvenTasks(context, List.copyOf(held));
+    boolean splitsByValue = scan.splitsByValue(query.groups());
+    if (context.router().getFeatureLevel() >= ValueShares.FEATURE_LEVEL
+        && ValueShares.canSplit(layout)) {
+      ValueShares shares =
+          taskCount == 1 ? null : ValueShares.planShares(
+              RemoteResult.sumPartialSizes(held),
+              scan.getRemoteResults().sumBytes() / taskCount / SHARES_PER_TASK,
+              splitsByValue);
+      if (shares != null) {
+        return new GroupMerge(layout, shares);
+      }
+    } else if (splitsByValue) {
+      // A bucket by value has only part of each count.
+      return new GroupMerge(
+          layout, GroupSelection.ALL, taskCount, scan.splitsByStripe(query.groups()), null);
+    }
+    return new GroupMerge(layout, query.selection(), 0);
+  }
+
   /** Takes a finished {@code scan} that has left partial aggregates on its nodes. */
   static ScanStage ofPartials(
-      StageContext context, DistributedScan scan, GroupQuery query, List<Batch> brokerPartials) {
-    List<StageOutput> held = List.copyOf(scan.getRemoteResults().listResults());
-    int valueBucketCount =
-        scan.splitsByValue(query.groups()) ? ComputeStage.countEvenTasks(context, held) : 0;
-    GroupMerge merge =
-        new GroupMerge(
-            MergeLayouts.omitLookupTables(query.groups()),
-            // A bucket by value has only part of each count.
-            valueBucketCount > 0 ? GroupSelection.ALL : query.selection(),
-            valueBucketCount,
-            valueBucketCount > 0 && scan.splitsByStripe(query.groups()));
+      StageContext context, DistributedScan scan, GroupMerge merge, List<Batch> brokerPartials) {
     ScanStage stage = new ScanStage(context, () -> scan, merge);
     stage.scan = scan;
     stage.brokerPartials = brokerPartials;

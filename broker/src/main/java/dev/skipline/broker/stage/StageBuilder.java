@@ -2,6 +2,7 @@ package dev.skipline.broker.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.broker.read.RemoteGroups;
 import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.broker.routing.Router;
@@ -207,17 +208,18 @@ public final class StageBuilder {
   }
 
   private Stage createGroupsStage(Plan.RemoteScan scan) {
-    ScanOutput.Groups groups = (ScanOutput.Groups) scan.output();
     if (scannedGroups.get(scan) instanceof KeyedGroups keyed && keyed.consumer == null) {
       scannedGroups.remove(scan);
       return keyed.stage;
     }
     if (scannedGroups.get(scan) instanceof RemotePartials partials
-        && partials.getStream() instanceof DistributedScan stream
-        && !stream.splitsByValue(groups)) {
-      scannedGroups.remove(scan);
-      return ScanStage.ofPartials(
-          context, stream, partials.getQuery(), partials.takeBrokerPartials());
+        && partials.getStream() instanceof DistributedScan stream) {
+      GroupMerge merge = ScanStage.planMerge(context, stream, partials.getQuery());
+      // Only the broker can add the counts of a split by value.
+      if (merge.valueBucketCount() == 0) {
+        scannedGroups.remove(scan);
+        return ScanStage.ofPartials(context, stream, merge, partials.takeBrokerPartials());
+      }
     }
     return new BrokerStage(context, () -> openLeaf(scan), scan.outputs(), partitionGroups(scan));
   }

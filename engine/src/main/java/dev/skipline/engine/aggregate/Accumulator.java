@@ -50,6 +50,9 @@ interface Accumulator {
   /** Returns the results of {@code call} for the groups {@code [from, from + count)}. */
   Vector buildResults(AggregateCall call, int from, int count);
 
+  /** Lets {@link #buildStates} use the forms of protocol 6, which rollups do not store. */
+  default void allowWordSections() {}
+
   /** Whether {@link #buildRowStates} is implemented. */
   default boolean hasRowStates() {
     return false;

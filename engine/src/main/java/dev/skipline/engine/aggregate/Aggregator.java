@@ -64,6 +64,8 @@ public final class Aggregator implements AutoCloseable {
 
   private long scratchBytes;
 
+  private boolean allowsWordSections;
+
   /** Creates an aggregator for {@code output}, a {@code Groups} or {@code MergedGroups}. */
   public static Aggregator create(ScanOutput output, MemoryBudget budget) {
     return output instanceof ScanOutput.Groups groups
@@ -398,7 +400,17 @@ public final class Aggregator implements AutoCloseable {
 
   /** Returns the state columns of one input for the groups {@code [from, from + count)}. */
   public List<Vector> buildStates(int input, int from, int count) {
-    return states.get(input).accumulator.buildStates(from, count);
+    Accumulator accumulator = states.get(input).accumulator;
+    if (allowsWordSections) {
+      accumulator.allowWordSections();
+    }
+    return accumulator.buildStates(from, count);
+  }
+
+  /** Lets partial batches have the forms of {@code featureLevel}. A rollup must not store them. */
+  public Aggregator setFeatureLevel(int featureLevel) {
+    allowsWordSections = featureLevel >= ValueShares.FEATURE_LEVEL;
+    return this;
   }
 
   /** See {@link GroupTable#internValues}. */

@@ -22,7 +22,9 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits partial batches so that several nodes can each merge one partition. Partitions have
@@ -53,13 +55,31 @@ public final class PartialPartitioner {
         groups,
         isPacked ? RowUnpacker.unpackBatch(types, PackedRows.listAll(partial)) : partial,
         valuePartitionCount,
-        usesStripes,
-        (partition, rows) -> {
-          long[] hashes = new long[rows.rowCount()];
-          Arrays.fill(hashes, RowPacker.toHash(partition));
-          packed.add(RowPacker.packBatch(rows, hashes));
-        });
+        _ -> usesStripes,
+        false,
+        (partition, rows) -> packed.add(packIntoBucket(rows, partition)));
     return packed;
+  }
+
+  static Batch packIntoBucket(Batch rows, int bucket) {
+    long[] hashes = new long[rows.rowCount()];
+    Arrays.fill(hashes, RowPacker.toHash(bucket));
+    return RowPacker.packBatch(rows, hashes);
+  }
+
+  /** Whether the values of {@code call} can be split, and the counts of the parts added. */
+  static boolean isDistinctCount(AggregateCall call) {
+    return call.function() == AggregateFunction.COUNT
+        && call.distinct()
+        && !StateType.of(call).boxed();
+  }
+
+  /** Returns the {@code Groups} under which the partials of {@code output} merge, or null. */
+  static ScanOutput.@Nullable Groups findLayout(ScanOutput output) {
+    return output instanceof ScanOutput.MergedGroups(var keys, var states)
+        ? new ScanOutput.Groups(
+            keys, states.stream().map(ScanOutput.StoredState::aggregate).toList())
+        : output instanceof ScanOutput.Groups plain ? plain : null;
   }
 
   /** Returns the query's final batches, given those of all partitions by value. */
@@ -130,11 +150,7 @@ public final class PartialPartitioner {
 
   /** Whether most bytes of the {@code partials} of {@code output} are bitmaps or gaps of sets. */
   public static boolean hasDenseSets(ScanOutput output, List<Batch> partials) {
-    ScanOutput.Groups groups =
-        output instanceof ScanOutput.MergedGroups(var keys, var states)
-            ? new ScanOutput.Groups(
-                keys, states.stream().map(ScanOutput.StoredState::aggregate).toList())
-            : output instanceof ScanOutput.Groups plain ? plain : null;
+    ScanOutput.Groups groups = findLayout(output);
     if (groups == null || !canSplitByStripe(groups)) {
       return false;
     }
@@ -152,29 +168,38 @@ public final class PartialPartitioner {
     return 2 * denseBytes > Batch.sumBytes(partials);
   }
 
-  /** Partition 0 gets every key and the other aggregates; the others get the keys with values. */
-  private static void splitByValue(
+  /**
+   * Partition 0 gets every key and the other aggregates; the others get the keys with values.
+   *
+   * @param usesStripes tells by the index of a call whether its values are split by range
+   * @param usesWords see {@link SetSplitter#splitSets}
+   */
+  static void splitByValue(
       ScanOutput.Groups groups,
       Batch partial,
       int partitionCount,
-      boolean usesStripes,
+      IntPredicate usesStripes,
+      boolean usesWords,
       BiConsumer<Integer, Batch> consumer) {
     int keyCount = groups.keys().size();
     long[] keyHashes =
-        usesStripes
-            ? KeyHashes.hashRows(partial.columns().subList(0, keyCount), partial.rowCount())
-            : null;
+        KeyHashes.hashRows(partial.columns().subList(0, keyCount), partial.rowCount());
     List<List<? extends Vector>> shares = new ArrayList<>();
-    for (AggregateCall call : groups.aggregates()) {
-      if (call.distinct()) {
+    for (int index = 0; index < groups.aggregates().size(); index++) {
+      AggregateCall call = groups.aggregates().get(index);
+      if (isDistinctCount(call)) {
         for (int state = 0; state < AggregateStates.getStateTypes(call).size(); state++) {
           shares.add(
               SetSplitter.splitSets(
                   (TextVector) partial.getColumn(keyCount + shares.size()),
                   state,
                   partitionCount,
-                  keyHashes));
+                  usesStripes.test(index) ? keyHashes : null,
+                  usesWords));
         }
+        continue;
+      }
+      if (AggregateStates.findStateOwner(groups.aggregates(), index) != index) {
         continue;
       }
       for (Vector empty : buildEmptyStates(call, partial.rowCount())) {

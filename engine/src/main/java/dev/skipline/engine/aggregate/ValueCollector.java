@@ -58,6 +58,11 @@ final class ValueCollector implements Accumulator {
   }
 
   @Override
+  public void allowWordSections() {
+    lists.allowWordSections();
+  }
+
+  @Override
   public void addValues(int[] groupIds, Batch batch) {
     lists.addValues(groupIds, boxed ? addToDictionary(groupIds, batch) : batch.getColumn(0));
   }

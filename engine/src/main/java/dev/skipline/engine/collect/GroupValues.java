@@ -10,12 +10,15 @@ public sealed interface GroupValues permits ValueLists, LongSets, TextSets {
   /** Creates collections of strings, or else of sort keys. */
   static GroupValues create(boolean holdsText, boolean distinct, MemoryReservation memory) {
     if (!distinct) {
-      return new ValueLists(holdsText, null, memory);
+      return new ValueLists(holdsText, memory);
     }
     return holdsText ? new TextSets(memory) : new LongSets(memory);
   }
 
   void ensureCapacity(int groupCount);
+
+  /** Lets serialized sets of strings have {@link WordSection}s, which need protocol 6. */
+  default void allowWordSections() {}
 
   /** Adds the rows that are not NULL. */
   void addValues(int[] groupIds, Vector values);

@@ -2,9 +2,9 @@ package dev.skipline.engine.collect;
 
 import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Longs ordered by hash partition, and a cursor over those partitions. Runs are written once, and
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class LongRun {
-  private static final int PARTITION_BITS = 9;
+  static final int PARTITION_BITS = 9;
   static final int PARTITION_COUNT = 1 << PARTITION_BITS;
   private static final int BOUNDS_BYTES = 2 * Long.BYTES;
   private static final int PREFIX_BYTES = LongSection.HEADER_BYTES + BOUNDS_BYTES;
@@ -156,20 +156,19 @@ final class LongRun {
     }
   }
 
-  /**
-   * Reads the partitions below {@code endPartition} into a new run; null if they have no values.
-   */
-  @Nullable ByteRange copyPartitions(int endPartition) {
+  /** Reads the partitions below {@code endPartition}, and appends them as a run if they have values. */
+  void appendPartitions(int endPartition, ByteArrayList target) {
     int start = offset;
     while ((int) header < endPartition) {
       skipPartition();
     }
-    if (offset == start) {
-      return null;
+    if (offset > start) {
+      ByteRange frame = finishRun(allocateRun(0, min, max), endPartition);
+      LongSection.RUN.wrapBytes(frame.bytes(), frame.getLength() + offset - start);
+      target.addElements(target.size(), frame.bytes(), 0, PREFIX_BYTES);
+      target.addElements(target.size(), section.bytes(), start, offset - start);
+      target.addElements(target.size(), frame.bytes(), PREFIX_BYTES, Long.BYTES);
     }
-    ByteRange run = allocateRun(offset - start, min, max);
-    System.arraycopy(section.bytes(), start, run.bytes(), PREFIX_BYTES, offset - start);
-    return finishRun(run, endPartition);
   }
 
   int getNextPartition() {

@@ -49,6 +49,10 @@ final class LongSets implements GroupValues {
     }
   }
 
+  void addValue(int group, long value) {
+    sets[group].addValue(value);
+  }
+
   private static boolean isOneGroup(int[] groupIds, int count) {
     return groupIds[0] == groupIds[count - 1]
         && DenseKernels.countEqual(groupIds, count, groupIds[0]) == count;

@@ -5,6 +5,7 @@ import dev.skipline.engine.vector.TextHashes;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,11 +30,15 @@ public final class SetSplitter {
   private final List<LongArrayList> pendingValues = new ArrayList<>();
 
   private final boolean usesStripes;
+  private final boolean usesWords;
+  private final WordCodec codec = new WordCodec();
+  private long[] words = {};
 
   /** The partition of stripe 0 in the current row. */
   private int firstPartition;
 
-  private SetSplitter(int partitionCount, boolean usesStripes, long byteCount) {
+  private SetSplitter(int partitionCount, boolean usesStripes, boolean usesWords, long byteCount) {
+    this.usesWords = usesWords;
     this.usesStripes = usesStripes;
     this.partitionCount = partitionCount;
     for (int partition = 0; partition < partitionCount; partition++) {
@@ -50,11 +55,16 @@ public final class SetSplitter {
    * @param keyHashes null to split numbers by hash. Otherwise they are split by stripe, which is
    *     faster for {@linkplain #countDenseBytes dense} sets, and the hash of each row's key spreads
    *     the stripes.
+   * @param usesWords whether strings are split by the hash of {@link WordCodec}, from protocol 6
    */
   public static List<TextVector> splitSets(
-      TextVector sets, int stateIndex, int partitionCount, long @Nullable [] keyHashes) {
+      TextVector sets,
+      int stateIndex,
+      int partitionCount,
+      long @Nullable [] keyHashes,
+      boolean usesWords) {
     SetSplitter splitter =
-        new SetSplitter(partitionCount, keyHashes != null, Vectors.countTextBytes(sets));
+        new SetSplitter(partitionCount, keyHashes != null, usesWords, Vectors.countTextBytes(sets));
     int rowCount = sets.size();
     int[][] starts = new int[partitionCount][rowCount];
     int[][] ends = new int[partitionCount][rowCount];
@@ -108,12 +118,7 @@ public final class SetSplitter {
     if (isRun && !usesStripes) {
       LongRun run = new LongRun(section);
       for (int partition = 0; partition < partitionCount; partition++) {
-        ByteRange share =
-            run.copyPartitions(
-                Math.ceilDiv((partition + 1) * LongRun.PARTITION_COUNT, partitionCount));
-        if (share != null) {
-          appendRange(partition, share);
-        }
+        run.appendPartitions(getEndHashPartition(partition), targets.get(partition));
       }
       return;
     }
@@ -187,14 +192,65 @@ public final class SetSplitter {
     return Math.floorMod(stripe + firstPartition, partitionCount);
   }
 
-  private void splitText(byte[] entries, int start, int end) {
+  /** Returns the end of the hash partitions of runs that belong to {@code partition}. */
+  private int getEndHashPartition(int partition) {
+    return Math.ceilDiv((partition + 1) * LongRun.PARTITION_COUNT, partitionCount);
+  }
+
+  private void splitText(byte[] bytes, int start, int end) {
     int offset = start;
     while (offset < end) {
-      int size = TextEntries.readSize(entries, offset);
-      // Bits 16 to 31: deduplication uses the lowest and the highest bits of the same hash.
-      int hash = (int) TextHashes.hashBytes(entries, offset, size) >>> 16;
-      appendRange((hash * partitionCount) >>> 16, new ByteRange(entries, offset, offset + size));
-      offset += size;
+      if (WordSection.isSection(bytes, offset)) {
+        WordSection section = WordSection.readSection(bytes, offset);
+        splitWords(section);
+        offset = section.rows().end();
+      } else {
+        int size = TextEntries.readSize(bytes, offset);
+        appendRange(
+            selectEntryPartition(bytes, offset, size), new ByteRange(bytes, offset, offset + size));
+        offset += size;
+      }
+    }
+  }
+
+  private int selectEntryPartition(byte[] entries, int offset, int size) {
+    if (!usesWords) {
+      return (((int) TextHashes.hashBytes(entries, offset, size) >>> 16) * partitionCount) >>> 16;
+    }
+    int length = TextEntries.readLength(entries, offset);
+    words = LongArrays.grow(words, WordCodec.getMaxWidth(length), 0);
+    codec.encodeText(entries, offset + size - length, length, words);
+    return WordSection.selectPartition(words[0]) * partitionCount / LongRun.PARTITION_COUNT;
+  }
+
+  private void splitWords(WordSection section) {
+    int format = section.format();
+    int width = WordCodec.getWidth(format);
+    int wordCount = section.getWordCount();
+    if (usesWords && section.isPartitioned()) {
+      for (int partition = 0, from = 0; partition < partitionCount; partition++) {
+        int to = section.findPartition(getEndHashPartition(partition), from, width);
+        if (to > from) {
+          WordSection share = section.sliceWords(from, to);
+          appendRange(partition, share.writeHeader());
+          appendRange(partition, share.rows());
+        }
+        from = to;
+      }
+      return;
+    }
+    long[] rows = new long[wordCount];
+    section.copyWords(0, wordCount, rows, 0);
+    if (usesWords) {
+      splitWords(WordSection.partitionRows(format, rows, wordCount));
+      return;
+    }
+    byte[] text = new byte[WordCodec.getMaxLength(format)];
+    ByteArrayList entry = new ByteArrayList();
+    for (int offset = 0; offset < wordCount; offset += width) {
+      entry.clear();
+      TextEntries.appendEntry(text, WordCodec.decodeRow(format, rows, offset, text), entry);
+      splitText(entry.elements(), 0, entry.size());
     }
   }
 

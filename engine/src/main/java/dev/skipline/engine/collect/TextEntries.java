@@ -3,6 +3,7 @@ package dev.skipline.engine.collect;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
 /** A serialized string: a length byte, or 255 and the length as a long, then the bytes. */
 public final class TextEntries {
@@ -15,13 +16,22 @@ public final class TextEntries {
   }
 
   public static void writeEntry(TextVector text, int row, byte[] target, int offset) {
-    int length = text.getLength(row);
+    writeEntry(text.bytes(), text.starts()[row], text.getLength(row), target, offset);
+  }
+
+  /** Appends the entry of {@code bytes[0..length)} to {@code target}, which should have room. */
+  static void appendEntry(byte[] bytes, int length, ByteArrayList target) {
+    int offset = target.size();
+    target.size(offset + countBytes(length));
+    writeEntry(bytes, 0, length, target.elements(), offset);
+  }
+
+  private static void writeEntry(byte[] bytes, int start, int length, byte[] target, int offset) {
     target[offset] = (byte) Math.min(length, LONG_LENGTH_MARKER);
     if (length >= LONG_LENGTH_MARKER) {
       LittleEndian.putLong(target, offset + 1, length);
     }
-    Vectors.copyText(
-        text.bytes(), text.starts()[row], target, offset + countBytes(length) - length, length);
+    Vectors.copyText(bytes, start, target, offset + countBytes(length) - length, length);
   }
 
   /** Returns the size of the entry at {@code offset}, its length field included. */

@@ -13,19 +13,23 @@ import java.util.List;
 final class TextSets implements GroupValues {
   private final MemoryReservation memory;
   private final LongSets numeric;
-  private final ValueLists others;
+  private final WordSets others;
   private long[] packedValues = {};
 
   TextSets(MemoryReservation memory) {
     this.memory = memory;
     numeric = new LongSets(memory);
-    others = new ValueLists(true, new TextDeduplicator(memory), memory);
+    others = new WordSets(memory);
   }
 
   @Override
   public void ensureCapacity(int groupCount) {
     numeric.ensureCapacity(groupCount);
-    others.ensureCapacity(groupCount);
+  }
+
+  @Override
+  public void allowWordSections() {
+    others.allowSections();
   }
 
   /** Longs stand for the strings that {@link NumericText} packs into them. */
@@ -41,40 +45,29 @@ final class TextSets implements GroupValues {
       numeric.addValues(groupIds, new LongVector(count, packedValues, text.nulls()));
       return;
     }
-    if (!hasNumericRow(count)) {
-      others.addValues(groupIds, text);
-      return;
-    }
-    boolean[] numericNulls = new boolean[count];
-    boolean[] otherNulls = new boolean[count];
     for (int row = 0; row < count; row++) {
-      numericNulls[row] = text.isNull(row) || packedValues[row] == NumericText.NOT_NUMERIC;
-      otherNulls[row] = text.isNull(row) || packedValues[row] != NumericText.NOT_NUMERIC;
+      if (text.isNull(row)) {
+        continue;
+      }
+      if (packedValues[row] == NumericText.NOT_NUMERIC) {
+        others.addText(groupIds[row], text.bytes(), text.starts()[row], text.getLength(row));
+      } else {
+        numeric.addValue(groupIds[row], packedValues[row]);
+      }
     }
-    numeric.addValues(groupIds, new LongVector(count, packedValues, numericNulls));
-    others.addValues(
-        groupIds, new TextVector(count, text.bytes(), text.starts(), text.ends(), otherNulls));
-  }
-
-  private boolean hasNumericRow(int count) {
-    int row = 0;
-    while (row < count && packedValues[row] == NumericText.NOT_NUMERIC) {
-      row++;
-    }
-    return row < count;
   }
 
   @Override
   public void addSerialized(int[] groupIds, List<Vector> columns) {
     numeric.addSerialized(groupIds, columns);
-    others.addSerialized(groupIds, columns.subList(1, 2));
+    others.addSerialized(groupIds, (TextVector) columns.get(1));
   }
 
   @Override
   public List<Vector> serializeGroups(int from, int count) {
     return List.of(
         numeric.serializeGroups(from, count).getFirst(),
-        others.serializeGroups(from, count).getFirst());
+        others.serializeGroups(from, count));
   }
 
   @Override
@@ -85,11 +78,11 @@ final class TextSets implements GroupValues {
   @Override
   public Vector readValues(int group, DataType type) {
     long[] packed = Vectors.toSortKeys(numeric.readValues(group, DataType.BIGINT));
-    Vector otherValues = others.readValues(group, type);
     memory.checkAvailable(
-        2 * otherValues.estimateBytes() + 3L * NumericText.MAX_LENGTH * packed.length);
-    VectorBuilder values = new VectorBuilder(type, packed.length + otherValues.size());
-    values.appendVector(otherValues);
+        2L * ByteRange.checkSize(others.estimateTextBytes(group))
+            + 3L * NumericText.MAX_LENGTH * packed.length);
+    VectorBuilder values = new VectorBuilder(type, packed.length);
+    others.appendValues(group, values);
     byte[] bytes = new byte[NumericText.MAX_LENGTH];
     for (long value : packed) {
       values.appendText(bytes, 0, NumericText.unpackText(value, bytes));

@@ -17,17 +17,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A list of longs or strings for each group, held in the form in which nodes exchange it:
  * little-endian longs, or {@link TextEntries}.
- *
- * <p>A set of strings is a list too. Additions are appended, and duplicates are removed in bulk:
- * often while that shrinks the list, and rarely once it does not. A serialized set may thus hold
- * duplicates.
  */
 final class ValueLists implements GroupValues {
   private static final int BYTES_PER_GROUP = 128;
   private static final int MAX_PAGE_BYTES = 1 << 16;
   private static final int MIN_SHARED_BYTES = 1 << 12;
-  private static final int FIRST_COMPACTION_BYTES = 1 << 11;
-  private static final long MAX_DEFERRED_BYTES = 1 << 27;
 
   private static final class ValueList {
     /** The entries before those of {@link #page}. */
@@ -36,10 +30,6 @@ final class ValueLists implements GroupValues {
     long rangeBytes;
     byte[] page = ByteArrays.EMPTY_ARRAY;
     int pageSize;
-    long chargedBytes;
-    long compactedBytes;
-    long nextCompactionBytes = FIRST_COMPACTION_BYTES;
-    boolean isRepetitive = true;
 
     void closePage() {
       if (pageSize > 0) {
@@ -57,13 +47,11 @@ final class ValueLists implements GroupValues {
 
   private final boolean holdsText;
   private final MemoryReservation memory;
-  private final @Nullable TextDeduplicator deduplicator;
   private ValueList[] lists = {};
   private int groupCount;
 
-  ValueLists(boolean holdsText, @Nullable TextDeduplicator deduplicator, MemoryReservation memory) {
+  ValueLists(boolean holdsText, MemoryReservation memory) {
     this.holdsText = holdsText;
-    this.deduplicator = deduplicator;
     this.memory = memory;
   }
 
@@ -115,9 +103,8 @@ final class ValueLists implements GroupValues {
         int offset = allocateBytes(list, length);
         System.arraycopy(serialized.bytes(), serialized.starts()[row], list.page, offset, length);
       } else {
-        // The sender has removed the duplicates that are cheap to remove.
-        compactAbove(list, Math.max(list.nextCompactionBytes, MAX_DEFERRED_BYTES / groupCount));
-        chargeBytes(list, length);
+        closePage(list);
+        memory.addBytes(length);
         list.addRange(
             new ByteRange(serialized.bytes(), serialized.starts()[row], serialized.ends()[row]));
       }
@@ -134,37 +121,15 @@ final class ValueLists implements GroupValues {
   }
 
   private void openPage(ValueList list, int minBytes) {
-    compactAbove(list, list.nextCompactionBytes);
+    closePage(list);
     int length = Math.max(minBytes, Math.clamp(2 * list.rangeBytes, 32, MAX_PAGE_BYTES));
-    chargeBytes(list, length + 48L);
+    memory.addBytes(length + 48L);
     list.page = new byte[length];
   }
 
-  private void chargeBytes(ValueList list, long byteCount) {
-    memory.addBytes(byteCount);
-    list.chargedBytes += byteCount;
-  }
-
-  /** Closes the page, and removes duplicates if the list is longer than {@code thresholdBytes}. */
-  private void compactAbove(ValueList list, long thresholdBytes) {
+  private static void closePage(ValueList list) {
     list.closePage();
-    int byteCount = ByteRange.checkSize(list.rangeBytes);
-    if (deduplicator == null || byteCount <= Math.max(thresholdBytes, list.compactedBytes)) {
-      return;
-    }
-    chargeBytes(list, byteCount);
-    ByteRange distinct = deduplicator.removeDuplicates(list.ranges, byteCount);
-    chargeBytes(list, distinct.bytes().length - list.chargedBytes);
-    list.ranges.clear();
-    list.rangeBytes = 0;
-    list.addRange(distinct);
-    list.compactedBytes = list.rangeBytes;
-    list.isRepetitive = 2 * list.rangeBytes < byteCount;
-    list.nextCompactionBytes =
-        Math.max(
-            FIRST_COMPACTION_BYTES,
-            2 * list.rangeBytes
-                + Math.min(MAX_DEFERRED_BYTES, (list.isRepetitive ? 4 : 24) * list.rangeBytes));
+    ByteRange.checkSize(list.rangeBytes);
   }
 
   @Override
@@ -172,7 +137,7 @@ final class ValueLists implements GroupValues {
     IntFunction<List<ByteRange>> serializer =
         row -> {
           ValueList list = lists[from + row];
-          compactAbove(list, list.isRepetitive ? 0 : Long.MAX_VALUE);
+          closePage(list);
           return list.ranges;
         };
     return List.of(ByteRange.concatenateRows(count, serializer, memory::addBytes));
@@ -180,7 +145,7 @@ final class ValueLists implements GroupValues {
 
   @Override
   public long countValues(int group) {
-    compactAbove(lists[group], 0);
+    closePage(lists[group]);
     long count = 0;
     for (ByteRange range : lists[group].ranges) {
       count +=

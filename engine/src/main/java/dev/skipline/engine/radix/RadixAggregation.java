@@ -55,6 +55,7 @@ public final class RadixAggregation implements AutoCloseable {
   private final List<DataType> partialTypes;
   private final int cellRows;
   private final boolean compactsText;
+  private final int featureLevel;
   private final MemoryBudget budget;
   private final List<RadixBuffer> buffers = new ArrayList<>();
   private final List<Batch> results = new ArrayList<>();
@@ -67,6 +68,13 @@ public final class RadixAggregation implements AutoCloseable {
    * @param compactsText whether cells may hold text and numbers in the forms of protocol 5
    */
   public RadixAggregation(ScanOutput output, boolean compactsText, MemoryBudget budget) {
+    this(output, compactsText, 0, budget);
+  }
+
+  /** Creates an aggregation whose states may have the forms of {@code featureLevel}. */
+  public RadixAggregation(
+      ScanOutput output, boolean compactsText, int featureLevel, MemoryBudget budget) {
+    this.featureLevel = featureLevel;
     this.compactsText = compactsText;
     this.budget = budget;
     inputs = new RowInputs(output);
@@ -104,7 +112,7 @@ public final class RadixAggregation implements AutoCloseable {
   }
 
   Aggregator createAggregator(List<DataType> keyTypes) {
-    return Aggregator.create(inputs.createOutput(keyTypes), budget);
+    return Aggregator.create(inputs.createOutput(keyTypes), budget).setFeatureLevel(featureLevel);
   }
 
   /** Returns a buffer, which its thread must pass to {@link #finishBuffer}. */

@@ -55,6 +55,7 @@ final class GroupResultBuilder implements ResultBuilder {
   private final ScanOutput output;
   private final boolean allowsPartitions;
   private final boolean compactsText;
+  private final int featureLevel;
   private final MemoryBudget memory;
 
   /** The groups of the workers that never partitioned theirs. */
@@ -75,6 +76,7 @@ final class GroupResultBuilder implements ResultBuilder {
     this.output = output;
     this.allowsPartitions = allowsPartitions;
     compactsText = options.compactsText();
+    featureLevel = options.featureLevel();
     memory = options.memory();
   }
 
@@ -96,7 +98,7 @@ final class GroupResultBuilder implements ResultBuilder {
     if (unpartitionedWorkerCount > 1
         && partitions == null
         && (!allowsPartitions || repaysMerge())) {
-      Aggregator merged = Aggregator.create(output, memory);
+      Aggregator merged = createAggregator();
       while (!partials.isEmpty()) {
         Batch partial = partials.removeLast();
         memory.releaseBytes(partial.estimateBytes());
@@ -109,6 +111,10 @@ final class GroupResultBuilder implements ResultBuilder {
       partials.addAll(finished.takeResults());
     }
     return partials;
+  }
+
+  private Aggregator createAggregator() {
+    return Aggregator.create(output, memory).setFeatureLevel(featureLevel);
   }
 
   private boolean repaysMerge() {
@@ -134,7 +140,7 @@ final class GroupResultBuilder implements ResultBuilder {
   private synchronized RadixAggregation getPartitions() {
     RadixAggregation shared = partitions;
     if (shared == null) {
-      shared = new RadixAggregation(output, compactsText, memory);
+      shared = new RadixAggregation(output, compactsText, featureLevel, memory);
       partitions = shared;
     }
     return shared;
@@ -142,7 +148,7 @@ final class GroupResultBuilder implements ResultBuilder {
 
   private final class GroupCollector implements Collector {
     private final ChunkReader reader;
-    private Aggregator aggregator = Aggregator.create(output, memory);
+    private Aggregator aggregator = createAggregator();
     private ChunkAggregator chunkAggregator;
     private @Nullable ChunkScatterer scatterer;
 
@@ -235,7 +241,7 @@ final class GroupResultBuilder implements ResultBuilder {
         chunkAggregator.flushStates();
         opened.addGroups(aggregator);
         aggregator.close();
-        aggregator = Aggregator.create(output, memory);
+        aggregator = createAggregator();
         chunkAggregator = new ChunkAggregator(aggregator, reader);
         rowCount = 0;
         sampleStartRowCount = 0;

@@ -2,6 +2,10 @@ package dev.skipline.engine.collect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Locale;
+import java.util.UUID;
+import java.util.HexFormat;
+import java.util.SplittableRandom;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
@@ -51,6 +55,39 @@ class GroupValuesTest {
 
   /** Strings have lengths and characters on both sides of the limits of {@link NumericText}. */
   private static String formatValue(int value) {
+    return value % 4 == 0 ? formatDigits(value / 4) : formatIdentifier(value);
+  }
+
+  /** Returns a string of a {@link WordCodec} format, or one that differs from it in one byte. */
+  private static String formatIdentifier(int value) {
+    SplittableRandom random = new SplittableRandom(value / 32);
+    String digits = HexFormat.of().formatHex(generateBytes(random, 40));
+    String text =
+        switch (random.nextInt(6)) {
+          case 0 -> digits.substring(0, 16);
+          case 1 -> digits.substring(0, random.nextInt(70));
+          case 2 -> digits.substring(0, 24).replaceAll("[a-f]", "7");
+          case 3 -> "user." + digits.substring(0, random.nextInt(12)) + "@example.org";
+          default -> new UUID(random.nextLong(), random.nextLong()).toString();
+        };
+    text = value / 4 % 2 == 0 ? text : text.toUpperCase(Locale.ROOT);
+    if (value % 4 == 1 || text.isEmpty()) {
+      return text;
+    }
+    random = new SplittableRandom(value);
+    int index = random.nextInt(text.length() + 1);
+    return text.substring(0, index)
+        + "/09:@AFG`afg-\0\1\20é".charAt(random.nextInt(17))
+        + text.substring(Math.min(text.length(), index + 1));
+  }
+
+  private static byte[] generateBytes(SplittableRandom random, int count) {
+    byte[] bytes = new byte[count];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static String formatDigits(int value) {
     String filler = "*+9:é+9".substring(value % 7, value % 7 + 1);
     return "0".repeat(value % 100 == 0 ? 253 : value % 13)
         + filler.repeat(value % 3)
@@ -70,6 +107,9 @@ class GroupValuesTest {
               .toList();
       for (int node = random.nextInt(3); node < 3; node++) {
         GroupValues sets = createSets(type, TestRows.createBudget());
+        if ((seed / 5 + node) % 3 > 0) {
+          sets.allowWordSections();
+        }
         for (int batch = random.nextInt(2); batch < 2; batch++) {
           List<Object> values = generateValues(random, type, seed % 4 == 0 ? 20 : 17);
           int[] groupIds = random.ints(values.size(), 0, random.nextInt(GROUP_COUNT) + 1).toArray();
@@ -102,7 +142,7 @@ class GroupValuesTest {
         shares.set(
             state,
             SetSplitter.splitSets(
-                    (TextVector) states.get(state), state, partitions.size(), keyHashes)
+                    (TextVector) states.get(state), state, partitions.size(), keyHashes, usesStripes)
                 .get(partition));
       }
       partitions.get(partition).addSerialized(ALL_GROUPS, shares);
@@ -237,6 +277,66 @@ class GroupValuesTest {
       merged.addSerialized(ALL_GROUPS, states);
       assertThat(listSorted(merged)).isEqualTo(values);
     }
+  }
+
+  /** Each source has most values of the others, and one hash partition exceeds the CPU cache. */
+  @ParameterizedTest
+  @CsvSource({"8", "16", "32"})
+  void largeSetsOfStringsAreCountedExactly(int length) {
+    int valueCount = 150_000;
+    List<Object> values = new ArrayList<>();
+    SplittableRandom random = new SplittableRandom(length);
+    for (int value = 0; value < valueCount; value++) {
+      String prefix = "%07xf".formatted(value);
+      values.add(prefix + HexFormat.of().formatHex(generateBytes(random, length / 2 - 4)));
+    }
+    GroupValues merged = createSets(DataType.TEXT, TestRows.createBudget());
+    for (int source = 0; source < 9; source++) {
+      GroupValues sets = createSets(DataType.TEXT, TestRows.createBudget());
+      sets.allowWordSections();
+      List<Object> part = values.subList(source, valueCount - 8 + source);
+      sets.addValues(new int[part.size()], VectorBuilder.buildVector(DataType.TEXT, part));
+      List<Vector> states = sets.serializeGroups(0, GROUP_COUNT);
+      assertThat(((TextVector) states.getLast()).getLength(0))
+          .isLessThan(Math.max(8, length / 2) * valueCount + 1000);
+      merged.addSerialized(ALL_GROUPS, states);
+    }
+    assertThat(merged.countValues(0)).isEqualTo(valueCount);
+    assertThat(new HashSet<>(Vectors.boxValues(merged.readValues(0, DataType.TEXT))))
+        .isEqualTo(new HashSet<>(values));
+  }
+
+  /** The first word is a hash, so only a comparison of all words tells these rows apart. */
+  @ParameterizedTest
+  @CsvSource({"1", "2", "3", "4", "9"})
+  void rowsWithEqualHashesStayDistinct(int format) {
+    int width = WordCodec.getWidth(format);
+    MemoryReservation memory = new MemoryReservation(TestRows.createBudget());
+    WordSet set = new WordSet(format, memory, new WordDeduplicator(memory));
+    Set<List<Long>> expected = new HashSet<>();
+    Random random = new Random(format);
+    for (int count = 0; count < 200_000; count++) {
+      long[] row = new long[width];
+      // All rows are in one partition.
+      row[0] = (random.nextLong(5000) * 0x9E3779B97F4A7C15L) >>> WordSection.PARTITION_BITS;
+      row[random.nextInt(1, width)] = random.nextInt(3);
+      set.addRow(row, 0);
+      expected.add(Arrays.stream(row).boxed().toList());
+    }
+    assertThat(set.readDistinctRows(null)).isEqualTo(expected.size());
+  }
+
+  @Test
+  void memoryOfStringsFollowsDistinctValuesAndNotInput() {
+    GroupValues sets = createSets(DataType.TEXT, new MemoryBudget("query", 32 << 20, null));
+    Vector values =
+        VectorBuilder.buildVector(
+            DataType.TEXT,
+            LongStream.range(0, 100_000).mapToObj(id -> new UUID(id, -id).toString()).toList());
+    for (int round = 0; round < 50; round++) {
+      sets.addValues(new int[values.size()], values);
+    }
+    assertThat(sets.countValues(0)).isEqualTo(values.size());
   }
 
   private static List<Vector> serializeSet(long[] values) {

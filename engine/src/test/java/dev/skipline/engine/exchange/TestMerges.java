@@ -1,5 +1,10 @@
 package dev.skipline.engine.exchange;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import dev.skipline.engine.aggregate.PartialSizes;
+import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -23,9 +28,26 @@ public final class TestMerges {
         byValue
             && (!PartialPartitioner.canSplitByValue(groups) || groups.aggregates().size() % 2 == 0);
     GroupMerge merge =
-        new GroupMerge(groups, GroupSelection.ALL, byValue ? RUN_COUNT : 0, usesStripes);
+        new GroupMerge(groups, GroupSelection.ALL, byValue ? RUN_COUNT : 0, usesStripes, null);
     int runCount = byValue || !groups.keys().isEmpty() ? RUN_COUNT : 1;
     int runLength = Math.ceilDiv(byValue ? RUN_COUNT : Partitioning.BUCKET_COUNT, runCount);
+    return mergePartials(merge, partials, runCount, runLength, budget);
+  }
+
+  /** Like {@link #mergeByBucket}, with about {@code shareCount} shares of the large buckets. */
+  public static List<Batch> mergeByShare(
+      ScanOutput.Groups groups, List<Batch> partials, int shareCount, MemoryBudget budget) {
+    PartialSizes sizes = requireNonNull(PartialSizes.measurePartials(groups, partials));
+    ValueShares shares =
+        ValueShares.planShares(sizes, Arrays.stream(sizes.bucketBytes()).sum() / shareCount, true);
+    return shares == null
+        ? mergeByBucket(groups, partials, false, budget)
+        : mergePartials(
+            new GroupMerge(groups, shares), partials, Partitioning.BUCKET_COUNT / 4, 4, budget);
+  }
+
+  private static List<Batch> mergePartials(
+      GroupMerge merge, List<Batch> partials, int runCount, int runLength, MemoryBudget budget) {
     List<Batch> results = new ArrayList<>();
     try (TaskOutput output = new TaskOutput(new OutputSpace(SpillSpace.NONE, 0), budget, 0);
         BucketMerger merger = new BucketMerger(merge, budget)) {
@@ -41,6 +63,6 @@ public final class TestMerges {
         }
       }
     }
-    return byValue ? PartialPartitioner.addCounts(groups, results, budget) : results;
+    return merge.valueBucketCount() > 0 ? PartialPartitioner.addCounts(merge.groups(), results, budget) : results;
   }
 }

@@ -2,6 +2,10 @@ package dev.skipline.engine.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.engine.plan.ChunkClaims;
+import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.core.task.ResourceAccount;
+import dev.skipline.engine.aggregate.ValueShares;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multisets;
 import dev.skipline.core.expression.Expression;
@@ -102,7 +106,14 @@ abstract class ScanFixture {
   }
 
   static ScanOptions createOptions(boolean pruning) {
-    return new ScanOptions(pruning, Long.MAX_VALUE, TestRows.createBudget());
+    return new ScanOptions(
+        pruning,
+        Long.MAX_VALUE,
+        TestRows.createBudget(),
+        new ResourceAccount(WorkloadGroup.DEFAULT),
+        false,
+        pruning ? ValueShares.FEATURE_LEVEL : 0,
+        ChunkClaims.ALL);
   }
 
   ScanResult scanAll(Expression predicate, ScanOutput output, boolean pruning) {
@@ -116,6 +127,11 @@ abstract class ScanFixture {
   }
 
   static List<List<Object>> mergeGroups(ScanOutput.Groups output, ScanResult result) {
+    if (ValueShares.canSplit(output) && result.statistics().rowsRead() % 3 != 0) {
+      return TestRows.listRows(
+          TestMerges.mergeByShare(
+              output, result.partials().getFirst(), 40, TestRows.createBudget()));
+    }
     boolean byValue = PartialPartitioner.canSplitByStripe(output) && output.keys().size() != 1;
     return TestRows.listRows(
         TestMerges.mergeByBucket(

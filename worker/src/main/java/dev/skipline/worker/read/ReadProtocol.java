@@ -1,5 +1,6 @@
 package dev.skipline.worker.read;
 
+import dev.skipline.engine.aggregate.PartialSizes;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -88,6 +89,7 @@ public final class ReadProtocol {
    * @param allowsSpill whether groups that exceed the node's memory may be held as an output
    * @param compactsText whether packed groups may hold text in the forms of protocol 5
    * @param scanId if not 0, names the request in {@link StealProtocol}
+   * @param featureLevel that of the cluster; 0 from a broker before protocol 6
    */
   public record ScanRequest(
       List<List<SegmentScan>> resultGroups,
@@ -98,7 +100,8 @@ public final class ReadProtocol {
       ExchangeProtocol.@Nullable ScanFragment fragment,
       boolean allowsSpill,
       @Tag(Tag.FIRST_HINT) boolean compactsText,
-      long scanId) {
+      long scanId,
+      int featureLevel) {
     /** Returns this request with each digest in its expressions replaced by the array. */
     ScanRequest resolveArrays(Map<String, VectorList> arraysByDigest) {
       SharedArrays resolver = SharedArrays.createResolver(arraysByDigest);
@@ -116,7 +119,8 @@ public final class ReadProtocol {
           fragment,
           allowsSpill,
           compactsText,
-          scanId);
+          scanId,
+          featureLevel);
     }
   }
 
@@ -274,6 +278,7 @@ public final class ReadProtocol {
    * @param partialBytes the size of each result group's partials
    * @param bucketBytes set if it is the output of a task, which only other tasks can pull
    * @param hasDenseSets whether its distinct values are best split by range
+   * @param partialSizes set for groups with distinct counts, unless {@code bucketBytes} is
    */
   @Tag(4)
   public record RetainedResult(
@@ -283,11 +288,12 @@ public final class ReadProtocol {
       ScanStatistics statistics,
       long @Nullable [] bucketBytes,
       long spilledBytes,
-      @Tag(Tag.FIRST_HINT) boolean hasDenseSets)
+      @Tag(Tag.FIRST_HINT) boolean hasDenseSets,
+      @Nullable PartialSizes partialSizes)
       implements Body {
     public RetainedResult(
         UUID resultId, long[] partialBytes, boolean hasLargeGroup, ScanStatistics statistics) {
-      this(resultId, partialBytes, hasLargeGroup, statistics, null, 0, false);
+      this(resultId, partialBytes, hasLargeGroup, statistics, null, 0, false, null);
     }
 
     public long sumBytes() {

@@ -242,6 +242,7 @@ public final class ReadService implements AutoCloseable {
             memory,
             task.getAccount(),
             request.compactsText(),
+            request.featureLevel(),
             claims),
         files::getSegment);
   }

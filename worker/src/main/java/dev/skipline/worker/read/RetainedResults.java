@@ -2,6 +2,7 @@ package dev.skipline.worker.read;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.engine.aggregate.PartialSizes;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -105,7 +106,8 @@ final class RetainedResults {
         result.statistics(),
         null,
         0,
-        PartialPartitioner.hasDenseSets(output, partials));
+        PartialPartitioner.hasDenseSets(output, partials),
+        PartialSizes.measurePartials(output, partials));
   }
 
   /**
@@ -140,7 +142,8 @@ final class RetainedResults {
           statistics,
           output.getBucketBytes(),
           output.getSpilledBytes(),
-          false);
+          false,
+          null);
     } finally {
       if (!isRetained) {
         entry.close();

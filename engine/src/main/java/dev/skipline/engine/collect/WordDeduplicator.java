@@ -1,0 +1,169 @@
+package dev.skipline.engine.collect;
+
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.engine.vector.Vectors;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes duplicate {@link WordCodec} rows in rounds, as {@link LongDeduplicator} does: every row
+ * writes its offset to its slot, and then compares itself with the row that the slot has kept.
+ */
+final class WordDeduplicator {
+  /** Receives distinct rows, in an array that the next call reuses. */
+  interface RowConsumer {
+    void acceptRow(long[] words, int offset);
+  }
+
+  /** So many words and their table stay in the L2 cache. */
+  private static final int BATCH_WORDS = 1 << 14;
+
+  private static final int MAX_BATCH_WORDS = 4 * BATCH_WORDS;
+
+  private final MemoryReservation memory;
+  private int[] table = {};
+  private int[] pendingOffsets = {};
+  private int[] distinctOffsets = {};
+  private long[] batch = {};
+  private long[] copy = {};
+
+  WordDeduplicator(MemoryReservation memory) {
+    this.memory = memory;
+  }
+
+  /** Moves the distinct rows of {@code words[0..wordCount)} to its start, and returns their end. */
+  int removeDuplicates(long[] words, int wordCount, int width) {
+    int count = findDistinct(words, 0, wordCount, width);
+    if (count * width < wordCount) {
+      copy = memory.growArray(copy, (long) count * width);
+      for (int i = 0; i < count; i++) {
+        copyRow(words, distinctOffsets[i], copy, i * width, width);
+      }
+      System.arraycopy(copy, 0, words, 0, count * width);
+    }
+    return count * width;
+  }
+
+  static void copyRow(long[] source, int sourceOffset, long[] target, int targetOffset, int width) {
+    target[targetOffset] = source[sourceOffset];
+    target[targetOffset + width - 1] = source[sourceOffset + width - 1];
+    for (int word = 1; word < width - 1; word++) {
+      target[targetOffset + word] = source[sourceOffset + word];
+    }
+  }
+
+  /**
+   * Returns the number of distinct rows in the partitions {@code [first, end)} of {@code runs},
+   * which have about {@code wordCount} words there and none in earlier partitions.
+   */
+  long mergeRuns(
+      List<WordSection> runs, int first, int end, long wordCount, @Nullable RowConsumer consumer) {
+    int width = WordCodec.getWidth(runs.getFirst().format());
+    int step = Math.clamp((long) BATCH_WORDS * (end - first) / (wordCount + 1), 1, end - first);
+    int[] cursors = new int[runs.size()];
+    long rowCount = 0;
+    for (int partition = first; partition < end; partition += step) {
+      Cancellation.checkCurrent();
+      int size = 0;
+      for (int run = 0; run < cursors.length; run++) {
+        int from = cursors[run];
+        int to = runs.get(run).findPartition(Math.min(end, partition + step), from, width);
+        batch = memory.growArray(batch, (long) size + to - from);
+        runs.get(run).copyWords(from, to, batch, size);
+        size += to - from;
+        cursors[run] = to;
+      }
+      rowCount +=
+          size <= MAX_BATCH_WORDS
+              ? passDistinct(batch, 0, size, width, consumer)
+              : splitBatch(size, width, consumer);
+    }
+    return rowCount;
+  }
+
+  /** Partitions a batch that exceeds the CPU cache by the next bits of the hash. */
+  private long splitBatch(int wordCount, int width, @Nullable RowConsumer consumer) {
+    int bits = Math.min(10, Integer.SIZE - Integer.numberOfLeadingZeros(wordCount / BATCH_WORDS));
+    int[] ends = new int[1 << bits];
+    copy = memory.growArray(copy, wordCount);
+    long[] source = batch;
+    long[] target = copy;
+    for (int offset = 0; offset < wordCount; offset += width) {
+      ends[(int) ((source[offset] << WordSection.PARTITION_BITS) >>> -bits)] += width;
+    }
+    Vectors.convertCountsToOffsets(ends);
+    for (int offset = 0; offset < wordCount; offset += width) {
+      int part = (int) ((source[offset] << WordSection.PARTITION_BITS) >>> -bits);
+      copyRow(source, offset, target, ends[part], width);
+      ends[part] += width;
+    }
+    long rowCount = 0;
+    for (int part = 0; part < ends.length; part++) {
+      rowCount += passDistinct(target, part == 0 ? 0 : ends[part - 1], ends[part], width, consumer);
+    }
+    return rowCount;
+  }
+
+  /** Returns the number of distinct rows in {@code words[from..to)}. */
+  int passDistinct(long[] words, int from, int to, int width, @Nullable RowConsumer consumer) {
+    int count = findDistinct(words, from, to, width);
+    for (int i = 0; consumer != null && i < count; i++) {
+      consumer.acceptRow(words, distinctOffsets[i]);
+    }
+    return count;
+  }
+
+  /** Fills {@link #distinctOffsets}, and returns their number. */
+  private int findDistinct(long[] words, int from, int to, int width) {
+    int remaining = (to - from) / width;
+    pendingOffsets = memory.growArray(pendingOffsets, remaining);
+    distinctOffsets = memory.growArray(distinctOffsets, remaining + 1L);
+    int[] pending = pendingOffsets;
+    int[] distinct = distinctOffsets;
+    for (int i = 0; i < remaining; i++) {
+      pending[i] = from + i * width;
+    }
+    int distinctCount = 0;
+    for (long multiplier = 0xD6E8FEB86659FD93L; remaining > 0; multiplier *= 0xC4CEB9FE1A85EC53L) {
+      int bits = Math.min(22, Integer.SIZE + 1 - Integer.numberOfLeadingZeros(remaining));
+      table = memory.growArray(table, 1L << bits);
+      int[] slots = table;
+      // Every slot that is read has been written in this round, so the table is never cleared.
+      for (int i = 0; i < remaining; i++) {
+        slots[(int) ((words[pending[i]] * multiplier) >>> -bits)] = pending[i];
+      }
+      int collisionCount = 0;
+      for (int i = 0; i < remaining; i++) {
+        int offset = pending[i];
+        int owner = slots[(int) ((words[offset] * multiplier) >>> -bits)];
+        long difference = compareRows(words, offset, owner, width);
+        distinct[distinctCount] = offset;
+        distinctCount += ((offset ^ owner) - 1) >>> 31;
+        pending[collisionCount] = offset;
+        collisionCount += (int) ((difference | -difference) >>> 63);
+      }
+      remaining = collisionCount;
+    }
+    return distinctCount;
+  }
+
+  /** Returns 0 exactly if the rows are equal. */
+  private static long compareRows(long[] words, int left, int right, int width) {
+    long difference =
+        (words[left] ^ words[right]) | (words[left + width - 1] ^ words[right + width - 1]);
+    if (width > 4) {
+      return left == right
+              || (difference == 0
+                  && Arrays.equals(words, left, left + width, words, right, right + width))
+          ? 0
+          : 1;
+    }
+    return width <= 2
+        ? difference
+        : difference
+            | (words[left + 1] ^ words[right + 1])
+            | (words[left + 2] ^ words[right + 2]);
+  }
+}
