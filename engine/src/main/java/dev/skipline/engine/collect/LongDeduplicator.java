@@ -4,6 +4,8 @@ import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
 import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
 
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.core.memory.MemoryReservation;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +28,13 @@ final class LongDeduplicator {
   /** Marks slot 0, to which the value 0 hashes, as empty. It hashes to another slot itself. */
   private static final long EMPTY_FIRST_SLOT = Long.MIN_VALUE;
 
+  /** So many values and their table stay in the L2 cache. */
+  private static final int PIECE_VALUES = 1 << 13;
+
+  private static final int MAX_UNSPLIT_VALUES = 5 * PIECE_VALUES;
+
   private final MemoryReservation memory;
+  private final RepeatSampler sampler = new RepeatSampler();
 
   /** All zeros between rounds. */
   private long[] table = {};
@@ -52,6 +60,7 @@ final class LongDeduplicator {
     for (LongRun run : runs) {
       run.prefetchPartition(partition);
     }
+    Cancellation.checkCurrent();
     int count = 0;
     for (LongRun run : runs) {
       int addedCount = run.countValues(partition);
@@ -61,7 +70,30 @@ final class LongDeduplicator {
         count += addedCount;
       }
     }
-    return findDistinct(partitionValues, count);
+    distinctCount = 0;
+    return count <= MAX_UNSPLIT_VALUES ? findDistinct(partitionValues, count) : splitPartition(count);
+  }
+
+  /** Divides a partition that exceeds the CPU cache by the next bits of its hash. */
+  private int splitPartition(int count) {
+    int bits = Math.min(10, Integer.SIZE - Integer.numberOfLeadingZeros(count / PIECE_VALUES));
+    int[] ends = new int[1 << bits];
+    distinctValues = memory.growArray(distinctValues, (long) count + LONG_LANES);
+    long[] source = partitionValues;
+    long[] pieces = distinctValues;
+    for (int i = 0; i < count; i++) {
+      ends[LongRun.selectPiece(source[i], bits)]++;
+    }
+    Vectors.convertCountsToOffsets(ends);
+    // The distinct values overwrite the pieces that are done, with up to one vector of slack.
+    for (int i = 0; i < count; i++) {
+      pieces[LONG_LANES + ends[LongRun.selectPiece(source[i], bits)]++] = source[i];
+    }
+    for (int piece = 0, start = 0; piece < ends.length; start = ends[piece++]) {
+      System.arraycopy(pieces, LONG_LANES + start, source, 0, ends[piece] - start);
+      findDistinct(source, ends[piece] - start);
+    }
+    return distinctCount;
   }
 
   /** Returns an array that starts with the result of {@link #mergePartition}. */
@@ -73,16 +105,23 @@ final class LongDeduplicator {
    * Moves the distinct values of {@code values[0..count)} to its start, and returns their number.
    */
   int removeDuplicates(long[] values, int count) {
+    distinctCount = 0;
     int resultCount = findDistinct(values, count);
     System.arraycopy(distinctValues, 0, values, 0, resultCount);
     return resultCount;
   }
 
-  /** Overwrites {@code values}. */
+  /** Like {@link #removeDuplicates}, but may keep them if similar buffers had few. */
+  int shrinkBuffer(long[] values, int count) {
+    return sampler.shouldSearch(count)
+        ? sampler.recordSearch(count, removeDuplicates(values, count))
+        : count;
+  }
+
+  /** Appends to {@link #distinctValues}, and returns their number. Overwrites {@code values}. */
   private int findDistinct(long[] values, int count) {
     slots = memory.growArray(slots, count);
-    distinctValues = memory.growArray(distinctValues, (long) count + LONG_LANES);
-    distinctCount = 0;
+    distinctValues = memory.growArray(distinctValues, (long) distinctCount + count + LONG_LANES);
     int remaining = count;
     for (long multiplier = 0xD6E8FEB86659FD93L;
         remaining > MAX_COMPARED_VALUES;

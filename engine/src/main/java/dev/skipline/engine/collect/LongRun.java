@@ -20,6 +20,7 @@ import java.util.function.ObjIntConsumer;
 final class LongRun {
   static final int PARTITION_BITS = 9;
   static final int PARTITION_COUNT = 1 << PARTITION_BITS;
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int BOUNDS_BYTES = 2 * Long.BYTES;
   private static final int PREFIX_BYTES = LongSection.HEADER_BYTES + BOUNDS_BYTES;
 
@@ -91,7 +92,12 @@ final class LongRun {
   }
 
   static int selectPartition(long value) {
-    return (int) ((value * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - PARTITION_BITS));
+    return (int) ((value * MULTIPLIER) >>> (Long.SIZE - PARTITION_BITS));
+  }
+
+  /** Returns the {@code bitCount} bits of the hash that follow those of the partition. */
+  static int selectPiece(long value, int bitCount) {
+    return (int) ((value * (MULTIPLIER << PARTITION_BITS)) >>> -bitCount);
   }
 
   private static int[] countPartitions(long[] values, int count) {

@@ -33,7 +33,8 @@ final class LongSet {
   /** Fewer values stay in the buffer, whose radix sort costs less than the lists of blocks. */
   private static final int MIN_BLOCKED_VALUES = MAX_BUFFER_VALUES;
 
-  private static final int MIN_VALUES_PER_BLOCK = 8;
+  /** With fewer, clearing and searching the bitmap of each block costs more than runs do. */
+  private static final int MIN_VALUES_PER_BLOCK = 96;
 
   /** The state that only sets beyond a small buffer need. */
   private final class Overflow {
@@ -169,7 +170,7 @@ final class LongSet {
       return;
     }
     if (bufferSize >= MIN_COMPACTED_VALUES && moveToBounded(0) == null && !hasRuns()) {
-      bufferSize = deduplicator.removeDuplicates(buffer, bufferSize);
+      bufferSize = deduplicator.shrinkBuffer(buffer, bufferSize);
     }
     BoundedLongSet bounded = findBounded();
     if (3 * bufferSize < buffer.length

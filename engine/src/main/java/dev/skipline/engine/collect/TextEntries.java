@@ -19,9 +19,12 @@ public final class TextEntries {
     writeEntry(text.bytes(), text.starts()[row], text.getLength(row), target, offset);
   }
 
-  /** Appends the entry of {@code bytes[0..length)} to {@code target}, which should have room. */
+  /** Appends the entry of {@code bytes[0..length)} to {@code target}. */
   static void appendEntry(byte[] bytes, int length, ByteArrayList target) {
     int offset = target.size();
+    if (offset + countBytes(length) > target.elements().length) {
+      target.ensureCapacity(2 * offset + countBytes(length));
+    }
     target.size(offset + countBytes(length));
     writeEntry(bytes, 0, length, target.elements(), offset);
   }

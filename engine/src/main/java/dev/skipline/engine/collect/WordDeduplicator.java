@@ -22,9 +22,14 @@ final class WordDeduplicator {
 
   private static final int MAX_BATCH_WORDS = 4 * BATCH_WORDS;
 
+  /** A round of more rows checks for a cancellation. */
+  private static final int MAX_UNCHECKED_ROWS = 1024;
+
   private final MemoryReservation memory;
+  private final RepeatSampler sampler = new RepeatSampler();
   private int[] table = {};
   private int[] pendingOffsets = {};
+  private int[] owners = {};
   private int[] distinctOffsets = {};
   private long[] batch = {};
   private long[] copy = {};
@@ -44,6 +49,13 @@ final class WordDeduplicator {
       System.arraycopy(copy, 0, words, 0, count * width);
     }
     return count * width;
+  }
+
+  /** Like {@link #removeDuplicates}, but may keep them if similar buffers had few. */
+  int shrinkBuffer(long[] words, int wordCount, int width) {
+    return sampler.shouldSearch(wordCount)
+        ? sampler.recordSearch(wordCount, removeDuplicates(words, wordCount, width))
+        : wordCount;
   }
 
   static void copyRow(long[] source, int sourceOffset, long[] target, int targetOffset, int width) {
@@ -119,51 +131,77 @@ final class WordDeduplicator {
   private int findDistinct(long[] words, int from, int to, int width) {
     int remaining = (to - from) / width;
     pendingOffsets = memory.growArray(pendingOffsets, remaining);
+    owners = memory.growArray(owners, remaining);
     distinctOffsets = memory.growArray(distinctOffsets, remaining + 1L);
     int[] pending = pendingOffsets;
-    int[] distinct = distinctOffsets;
     for (int i = 0; i < remaining; i++) {
       pending[i] = from + i * width;
     }
     int distinctCount = 0;
     for (long multiplier = 0xD6E8FEB86659FD93L; remaining > 0; multiplier *= 0xC4CEB9FE1A85EC53L) {
+      if (remaining > MAX_UNCHECKED_ROWS) {
+        Cancellation.checkCurrent();
+      }
       int bits = Math.min(22, Integer.SIZE + 1 - Integer.numberOfLeadingZeros(remaining));
-      table = memory.growArray(table, 1L << bits);
-      int[] slots = table;
       // Every slot that is read has been written in this round, so the table is never cleared.
-      for (int i = 0; i < remaining; i++) {
-        slots[(int) ((words[pending[i]] * multiplier) >>> -bits)] = pending[i];
-      }
-      int collisionCount = 0;
-      for (int i = 0; i < remaining; i++) {
-        int offset = pending[i];
-        int owner = slots[(int) ((words[offset] * multiplier) >>> -bits)];
-        long difference = compareRows(words, offset, owner, width);
-        distinct[distinctCount] = offset;
-        distinctCount += ((offset ^ owner) - 1) >>> 31;
-        pending[collisionCount] = offset;
-        collisionCount += (int) ((difference | -difference) >>> 63);
-      }
-      remaining = collisionCount;
+      table = memory.growArray(table, 1L << bits);
+      claimSlots(words, remaining, multiplier, bits);
+      int otherCount = separateOwners(remaining, distinctCount);
+      distinctCount += remaining - otherCount;
+      remaining = retainDifferent(words, otherCount, width);
     }
     return distinctCount;
   }
 
-  /** Returns 0 exactly if the rows are equal. */
-  private static long compareRows(long[] words, int left, int right, int width) {
-    long difference =
-        (words[left] ^ words[right]) | (words[left + width - 1] ^ words[right + width - 1]);
-    if (width > 4) {
-      return left == right
-              || (difference == 0
-                  && Arrays.equals(words, left, left + width, words, right, right + width))
-          ? 0
-          : 1;
+  /** Writes each pending row to the table, and its slot to {@link #owners}. */
+  private void claimSlots(long[] words, int count, long multiplier, int bits) {
+    int[] pending = pendingOffsets;
+    int[] slots = owners;
+    int[] offsetsBySlot = table;
+    for (int i = 0; i < count; i++) {
+      int slot = (int) ((words[pending[i]] * multiplier) >>> -bits);
+      slots[i] = slot;
+      offsetsBySlot[slot & (offsetsBySlot.length - 1)] = pending[i];
     }
-    return width <= 2
-        ? difference
-        : difference
-            | (words[left + 1] ^ words[right + 1])
-            | (words[left + 2] ^ words[right + 2]);
+  }
+
+  /**
+   * Appends the rows that own their slot to the distinct ones. Leaves the others pending, with
+   * their slots' {@link #owners}, and returns their number.
+   */
+  private int separateOwners(int count, int distinctCount) {
+    int[] pending = pendingOffsets;
+    int[] slots = owners;
+    int[] offsetsBySlot = table;
+    int[] distinct = distinctOffsets;
+    int otherCount = 0;
+    for (int i = 0; i < count; i++) {
+      int offset = pending[i];
+      int owner = offsetsBySlot[slots[i] & (offsetsBySlot.length - 1)];
+      distinct[distinctCount + i - otherCount] = offset;
+      pending[otherCount] = offset;
+      slots[otherCount] = owner;
+      otherCount += -(offset ^ owner) >>> 31;
+    }
+    return otherCount;
+  }
+
+  /** Keeps the pending rows that differ from their owners, and returns their number. */
+  private int retainDifferent(long[] words, int count, int width) {
+    int[] pending = pendingOffsets;
+    int end = 0;
+    for (int i = 0; i < count; i++) {
+      int offset = pending[i];
+      int owner = owners[i];
+      long difference =
+          (words[offset] ^ words[owner]) | (words[offset + width - 1] ^ words[owner + width - 1]);
+      if (width > 2 && difference == 0) {
+        difference =
+            Arrays.equals(words, offset, offset + width, words, owner, owner + width) ? 0 : 1;
+      }
+      pending[end] = offset;
+      end += (int) ((difference | -difference) >>> 63);
+    }
+    return end;
   }
 }

@@ -68,7 +68,7 @@ final class WordSet {
   /** Leaves room for {@code wordCount} more words in the buffer. */
   private void freeBuffer(int wordCount) {
     if (bufferSize >= MIN_COMPACTED_WORDS && runs.isEmpty()) {
-      bufferSize = deduplicator.removeDuplicates(buffer, bufferSize, width);
+      bufferSize = deduplicator.shrinkBuffer(buffer, bufferSize, width);
     }
     if (3 * bufferSize >= buffer.length && buffer.length >= MAX_BUFFER_WORDS) {
       moveBufferToRun();

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WordSets {
   private static final int BYTES_PER_SET = 80;
+  private static final int ENTRY_PAGE_BYTES = 1 << 16;
 
   private final MemoryReservation memory;
   private final WordDeduplicator deduplicator;
@@ -115,18 +116,22 @@ final class WordSets {
     if (usedFormats.isEmpty()) {
       return List.of();
     }
-    ByteArrayList entries = new ByteArrayList();
+    List<ByteRange> pages = new ArrayList<>();
+    ByteArrayList page = new ByteArrayList();
     readTexts(
         group,
         (bytes, length) -> {
-          int size = ByteRange.checkSize((long) entries.size() + TextEntries.countBytes(length));
-          if (size > entries.elements().length) {
-            memory.checkAvailable(3L * size);
-            entries.ensureCapacity(size + size / 2);
+          TextEntries.appendEntry(bytes, length, page);
+          if (page.size() >= ENTRY_PAGE_BYTES) {
+            memory.addBytes(page.size());
+            pages.add(new ByteRange(page.toByteArray(), 0, page.size()));
+            page.clear();
           }
-          TextEntries.appendEntry(bytes, length, entries);
         });
-    return List.of(new ByteRange(entries.elements(), 0, entries.size()));
+    // The caller charges the bytes from here on.
+    memory.addBytes(-ByteRange.sumLengths(pages));
+    pages.add(new ByteRange(page.elements(), 0, page.size()));
+    return pages;
   }
 
   long countValues(int group) {

@@ -306,6 +306,21 @@ class GroupValuesTest {
         .isEqualTo(new HashSet<>(values));
   }
 
+  @Test
+  void hashPartitionBeyondTheCpuCacheHoldsEachValueOnce() {
+    long[] values =
+        new Random(1)
+            .longs()
+            .filter(value -> LongRun.selectPartition(value) == 7)
+            .limit(60_000)
+            .toArray();
+    GroupValues sets = createSets(DataType.BIGINT, TestRows.createBudget());
+    sets.addSerialized(ALL_GROUPS, serializeSet(values));
+    sets.addSerialized(ALL_GROUPS, serializeSet(Arrays.copyOf(values, 5000)));
+    assertThat(sets.countValues(0)).isEqualTo(values.length);
+    assertThat(Arrays.equals(listSorted(sets), Arrays.stream(values).sorted().toArray())).isTrue();
+  }
+
   /** The first word is a hash, so only a comparison of all words tells these rows apart. */
   @ParameterizedTest
   @CsvSource({"1", "2", "3", "4", "9"})
