@@ -2,6 +2,7 @@ package dev.skipline.broker.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.engine.aggregate.ValueShares;
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import dev.skipline.broker.cache.ResultCache;
@@ -227,23 +228,37 @@ class GroupingUnderFaultsTest {
   void groupsEqualReferenceWhileNodesFail() throws Exception {
     QueryStatistics totals = new QueryStatistics();
     for (int seed = 0; seed < Integer.getInteger("seeds", 4); seed++) {
-      Rows rows = Rows.generateRows(seed);
-      Path seedDirectory = Files.createDirectory(directory.resolve("seed"));
-      try (ReadCluster cluster =
-          new ReadCluster(
-              seedDirectory,
-              seed % 3 == 1 ? ReadCluster.SERVER_COUNT : PART_COUNT,
-              Set.of(),
-              List.of(KEY, VALUE, WEIGHT),
-              PART_COUNT,
-              1,
-              rows::listChunks,
-              ReadProtocol.HELD_RESULT_TIMEOUT)) {
-        checkQueries(cluster, rows.computeGroups(), seed, totals);
-      }
-      MoreFiles.deleteRecursively(seedDirectory);
+      checkDataSet(seed, 0, totals);
     }
     assertThat(REQUIRED_COUNTERS).allMatch(counter -> totals.getCount(counter) > 0);
+  }
+
+  @Test
+  void sharesOfLargeGroupsEqualReferenceWhileNodesFail() throws Exception {
+    QueryStatistics totals = new QueryStatistics();
+    for (int seed = 0; seed < Integer.getInteger("seeds", 4); seed += 4) {
+      checkDataSet(seed, ValueShares.FEATURE_LEVEL, totals);
+    }
+    assertThat(totals.getCount(Counter.MERGE_PARTITIONS)).isPositive();
+  }
+
+  private void checkDataSet(int seed, int featureLevel, QueryStatistics totals) throws Exception {
+    Rows rows = Rows.generateRows(seed);
+    Path seedDirectory = Files.createDirectory(directory.resolve("seed"));
+    try (ReadCluster cluster =
+        new ReadCluster(
+            seedDirectory,
+            seed % 3 == 1 ? ReadCluster.SERVER_COUNT : PART_COUNT,
+            Set.of(),
+            List.of(KEY, VALUE, WEIGHT),
+            PART_COUNT,
+            1,
+            rows::listChunks,
+            ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      cluster.router.setFeatureLevel(featureLevel);
+      checkQueries(cluster, rows.computeGroups(), seed, totals);
+    }
+    MoreFiles.deleteRecursively(seedDirectory);
   }
 
   private static void checkQueries(

@@ -29,6 +29,7 @@ final class ValueCollector implements Accumulator {
 
   private final DataType valueType;
   private final boolean boxed;
+  private final boolean takesHexText;
   private final MemoryReservation memory;
   private final GroupValues lists;
 
@@ -47,6 +48,7 @@ final class ValueCollector implements Accumulator {
     boxed = type.boxed();
     boolean distinct = type.kind() == StateType.Kind.DISTINCT_VALUES;
     lists = GroupValues.create(!boxed && !Vectors.hasSortKeys(valueType), distinct, memory);
+    takesHexText = distinct && !boxed && !Vectors.hasSortKeys(valueType);
     distinctValues =
         boxed && distinct ? new GroupTable(List.of(DataType.INTEGER, valueType), memory) : null;
     allValues = boxed && !distinct ? new VectorBuilder(valueType, 0) : null;
@@ -58,12 +60,21 @@ final class ValueCollector implements Accumulator {
   }
 
   @Override
+  public boolean clearStates(int groupCount) {
+    return !boxed && lists.clearGroups();
+  }
+
+  @Override
   public void allowWordSections() {
     lists.allowWordSections();
   }
 
   @Override
   public void addValues(int[] groupIds, Batch batch) {
+    if (takesHexText && batch.columns().size() > 1 && batch.getColumn(1) instanceof LongVector) {
+      lists.addHexText(groupIds, batch);
+      return;
+    }
     lists.addValues(groupIds, boxed ? addToDictionary(groupIds, batch) : batch.getColumn(0));
   }
 

@@ -1,5 +1,7 @@
 package dev.skipline.engine.collect;
 
+import java.util.function.IntToLongFunction;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.TextVector;
@@ -49,19 +51,42 @@ public record ByteRange(byte[] bytes, int start, int end) {
    */
   public static TextVector concatenateRows(
       int rowCount, IntFunction<List<ByteRange>> rangesByRow, LongConsumer charge) {
+    return concatenateRows(rowCount, _ -> 0, rangesByRow, charge);
+  }
+
+  /** Also leaves {@code prefixBytesByRow} at the start of each row, for the caller to write. */
+  static TextVector concatenateRows(
+      int rowCount,
+      IntToLongFunction prefixBytesByRow,
+      IntFunction<List<ByteRange>> rangesByRow,
+      LongConsumer charge) {
     int[] starts = new int[rowCount];
     int[] ends = new int[rowCount];
     List<ByteRange> allRanges = new ArrayList<>();
+    IntArrayList offsets = new IntArrayList();
     int byteCount = 0;
+    int chargedBytes = 0;
     for (int row = 0; row < rowCount; row++) {
-      List<ByteRange> ranges = rangesByRow.apply(row);
-      allRanges.addAll(ranges);
       starts[row] = byteCount;
-      byteCount = checkSize(byteCount + sumLengths(ranges));
+      byteCount = checkSize(byteCount + prefixBytesByRow.applyAsLong(row));
+      List<ByteRange> ranges = rangesByRow.apply(row);
+      if (!ranges.isEmpty()) {
+        for (ByteRange range : ranges) {
+          allRanges.add(range);
+          offsets.add(byteCount);
+          byteCount = checkSize((long) byteCount + range.getLength());
+        }
+        charge.accept(byteCount - chargedBytes);
+        chargedBytes = byteCount;
+      }
       ends[row] = byteCount;
-      charge.accept(byteCount - starts[row]);
     }
-    byte[] bytes = concatenate(allRanges);
+    charge.accept(byteCount - chargedBytes);
+    byte[] bytes = new byte[byteCount];
+    for (int i = 0; i < allRanges.size(); i++) {
+      ByteRange range = allRanges.get(i);
+      System.arraycopy(range.bytes, range.start, bytes, offsets.getInt(i), range.getLength());
+    }
     charge.accept(-byteCount);
     return new TextVector(rowCount, bytes, starts, ends, null);
   }

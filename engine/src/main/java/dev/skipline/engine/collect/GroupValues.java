@@ -1,5 +1,6 @@
 package dev.skipline.engine.collect;
 
+import dev.skipline.core.vector.Batch;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Vector;
@@ -17,11 +18,21 @@ public sealed interface GroupValues permits ValueLists, LongSets, TextSets {
 
   void ensureCapacity(int groupCount);
 
+  /** Empties all groups and keeps the memory, or returns false if it must be replaced instead. */
+  default boolean clearGroups() {
+    return false;
+  }
+
   /** Lets serialized sets of strings have {@link WordSection}s, which need protocol 6. */
   default void allowWordSections() {}
 
   /** Adds the rows that are not NULL. */
   void addValues(int[] groupIds, Vector values);
+
+  /** Adds the result of {@link HexText#createBatch} to sets of strings. */
+  default void addHexText(int[] groupIds, Batch words) {
+    throw new UnsupportedOperationException("only sets of strings take hexadecimal words");
+  }
 
   /** Adds the results of {@link #serializeGroups}, whose bytes may be retained. */
   void addSerialized(int[] groupIds, List<Vector> columns);

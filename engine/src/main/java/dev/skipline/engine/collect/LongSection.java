@@ -2,7 +2,6 @@ package dev.skipline.engine.collect;
 
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.storage.io.LittleEndian;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -32,18 +31,31 @@ enum LongSection {
 
   /** Writes the header of a section in {@code bytes[0..length)}. */
   ByteRange wrapBytes(byte[] bytes, int length) {
-    LittleEndian.putLong(bytes, 0, ((long) length << 8) + Arrays.binarySearch(KINDS, this));
+    writeHeader(bytes, 0, length);
     return new ByteRange(bytes, 0, length);
   }
 
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the stored format.
+  void writeHeader(byte[] bytes, int start, int length) {
+    LittleEndian.putLong(bytes, start, ((long) length << 8) + ordinal());
+  }
+
+  static int readLength(byte[] bytes, int start) {
+    return (int) (LittleEndian.getLong(bytes, start) >>> 8);
+  }
+
+  static LongSection readKind(byte[] bytes, int start) {
+    return KINDS[bytes[start]];
+  }
+
   static LongSection readKind(ByteRange section) {
-    return KINDS[section.bytes()[section.start()]];
+    return readKind(section.bytes(), section.start());
   }
 
   static void forEachSection(TextVector sets, int row, Consumer<ByteRange> consumer) {
     int start = sets.starts()[row];
     while (start < sets.ends()[row]) {
-      int end = start + (int) (LittleEndian.getLong(sets.bytes(), start) >>> 8);
+      int end = start + readLength(sets.bytes(), start);
       consumer.accept(new ByteRange(sets.bytes(), start, end));
       start = end;
     }

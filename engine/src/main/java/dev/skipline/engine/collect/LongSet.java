@@ -34,7 +34,7 @@ final class LongSet {
   private static final int MIN_BLOCKED_VALUES = MAX_BUFFER_VALUES;
 
   /** With fewer, clearing and searching the bitmap of each block costs more than runs do. */
-  private static final int MIN_VALUES_PER_BLOCK = 96;
+  private static final int MIN_VALUES_PER_BLOCK = 64;
 
   /** The state that only sets beyond a small buffer need. */
   private final class Overflow {
@@ -61,18 +61,22 @@ final class LongSet {
 
   /** Suits ascending values, or many for one set, whose bitmap stays in the CPU cache. */
   void addValues(long[] values, int count) {
-    int index = 0;
-    while (index < count) {
+    addValues(values, 0, count);
+  }
+
+  void addValues(long[] values, int from, int to) {
+    int index = from;
+    while (index < to) {
       LongBitmap bitmap = findBounded() instanceof LongBitmap small ? small : null;
-      index = bitmap == null ? index : bitmap.addValues(values, index, count);
-      if (index < count) {
+      index = bitmap == null ? index : bitmap.addValues(values, index, to);
+      if (index < to) {
         if (bufferSize == buffer.length) {
           freeBuffer();
         }
         int copiedCount =
             findBounded() instanceof LongBitmap
                 ? 1
-                : Math.min(count - index, buffer.length - bufferSize);
+                : Math.min(to - index, buffer.length - bufferSize);
         System.arraycopy(values, index, buffer, bufferSize, copiedCount);
         bufferSize += copiedCount;
         index += copiedCount;
@@ -326,6 +330,17 @@ final class LongSet {
         count < MIN_RUN_VALUES
             ? LongSection.writeValues(values, count)
             : LongRun.writeRun(values, count));
+  }
+
+  /** Ends the use of this set. */
+  void releaseMemory() {
+    memory.addBytes(-(long) Long.BYTES * buffer.length);
+    if (overflow != null) {
+      overflow.runs.clearRuns();
+      if (overflow.bounded != null) {
+        overflow.bounded.releaseMemory();
+      }
+    }
   }
 
   long countValues() {

@@ -1,56 +1,97 @@
 package dev.skipline.engine.collect;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.io.LittleEndian;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link LongSet} for each group. */
-final class LongSets implements GroupValues {
-  private static final int BYTES_PER_GROUP = 64;
+/** A set of longs for each group: in {@link SmallSets}, or else a {@link LongSet}. */
+final class LongSets implements GroupValues, SmallSets.LargeSets {
+  private static final int BYTES_PER_SET = 64;
 
   private final MemoryReservation memory;
   private final LongDeduplicator deduplicator;
   private final OffsetSorter sorter;
-  private LongSet[] sets = {};
-  private int groupCount;
+  private final SmallSets smallSets;
+  private @Nullable LongSet[] sets = {};
+  private final IntArrayList largeGroups = new IntArrayList();
 
   LongSets(MemoryReservation memory) {
     this.memory = memory;
     sorter = new OffsetSorter(memory);
     deduplicator = new LongDeduplicator(memory);
+    smallSets = new SmallSets(1, memory, new WordDeduplicator(memory), this);
   }
 
   @Override
-  public void ensureCapacity(int minGroupCount) {
-    sets = memory.growArray(sets, minGroupCount);
-    while (groupCount < minGroupCount) {
-      memory.addBytes(BYTES_PER_GROUP);
-      sets[groupCount++] = new LongSet(memory, deduplicator);
+  public void ensureCapacity(int groupCount) {
+    sets = memory.growArray(sets, groupCount);
+  }
+
+  @Override
+  public boolean clearGroups() {
+    smallSets.clearRows();
+    largeGroups.forEach(group -> {
+      getSet(group).releaseMemory();
+      memory.addBytes(-BYTES_PER_SET);
+      sets[group] = null;
+    });
+    largeGroups.clear();
+    return true;
+  }
+
+  @Override
+  public boolean hasSet(int group) {
+    return sets[group] != null;
+  }
+
+  @Override
+  public void addRows(int group, long[] words, int from, int to) {
+    getSet(group).addValues(words, from, to);
+  }
+
+  private LongSet getSet(int group) {
+    LongSet set = sets[group];
+    if (set == null) {
+      memory.addBytes(BYTES_PER_SET);
+      set = new LongSet(memory, deduplicator);
+      sets[group] = set;
+      largeGroups.add(group);
+      smallSets.invalidateOrder();
     }
+    return set;
   }
 
   @Override
   public void addValues(int[] groupIds, Vector vector) {
-    LongSet[] setsByGroup = sets;
     long[] values = Vectors.toSortKeys(vector);
     boolean[] nulls = vector.nulls();
-    if (nulls == null && vector.size() > 0 && isOneGroup(groupIds, vector.size())) {
-      setsByGroup[groupIds[0]].addValues(values, vector.size());
+    int count = vector.size();
+    if (nulls == null && count >= SmallSets.MAX_ROWS && isOneGroup(groupIds, count)) {
+      getSet(groupIds[0]).addValues(values, count);
       return;
     }
-    for (int row = 0, count = vector.size(); row < count; row++) {
+    for (int row = 0; row < count; row++) {
       if (nulls == null || !nulls[row]) {
-        setsByGroup[groupIds[row]].addValue(values[row]);
+        addValue(groupIds[row], values[row]);
       }
     }
   }
 
   void addValue(int group, long value) {
-    sets[group].addValue(value);
+    LongSet set = sets[group];
+    if (set == null) {
+      smallSets.addValue(group, value);
+    } else {
+      set.addValue(value);
+    }
   }
 
   private static boolean isOneGroup(int[] groupIds, int count) {
@@ -61,26 +102,69 @@ final class LongSets implements GroupValues {
   @Override
   public void addSerialized(int[] groupIds, List<Vector> columns) {
     TextVector serialized = (TextVector) columns.getFirst();
+    byte[] bytes = serialized.bytes();
     for (int row = 0; row < serialized.size(); row++) {
-      LongSection.forEachSection(serialized, row, sets[groupIds[row]]::addSection);
+      for (int start = serialized.starts()[row], end; start < serialized.ends()[row]; start = end) {
+        end = start + LongSection.readLength(bytes, start);
+        if (LongSection.readKind(bytes, start) != LongSection.VALUES
+            || end - start > SmallSets.MAX_ROWS * Long.BYTES) {
+          getSet(groupIds[row]).addSection(new ByteRange(bytes, start, end));
+          continue;
+        }
+        for (int offset = start + LongSection.HEADER_BYTES; offset < end; offset += Long.BYTES) {
+          addValue(groupIds[row], LittleEndian.getLong(bytes, offset));
+        }
+      }
     }
   }
 
   @Override
   public List<Vector> serializeGroups(int from, int count) {
-    return List.of(
+    smallSets.prepareRead();
+    TextVector serialized =
         ByteRange.concatenateRows(
-            count, row -> sets[from + row].serialize(sorter), memory::addBytes));
+            count,
+            row -> countSmallBytes(from + row),
+            row -> {
+              LongSet set = sets[from + row];
+              return set == null ? List.of() : set.serialize(sorter);
+            },
+            memory::addBytes);
+    for (int row = 0; row < count; row++) {
+      writeSmallSet(from + row, serialized.bytes(), serialized.starts()[row]);
+    }
+    return List.of(serialized);
+  }
+
+  private int countSmallBytes(int group) {
+    int valueCount = smallSets.countWords(group);
+    return valueCount == 0 ? 0 : LongSection.HEADER_BYTES + valueCount * Long.BYTES;
+  }
+
+  private void writeSmallSet(int group, byte[] target, int start) {
+    int byteCount = countSmallBytes(group);
+    if (byteCount > 0) {
+      LongSection.VALUES.writeHeader(target, start, byteCount);
+      smallSets.writeWords(group, target, start + LongSection.HEADER_BYTES);
+    }
   }
 
   @Override
   public long countValues(int group) {
-    return sets[group].countValues();
+    smallSets.prepareRead();
+    LongSet set = sets[group];
+    return set == null ? smallSets.countWords(group) : set.countValues();
   }
 
   @Override
   public Vector readValues(int group, DataType type) {
-    long[] keys = sets[group].listValues();
+    smallSets.prepareRead();
+    LongSet set = sets[group];
+    int start = smallSets.getStart(group);
+    long[] keys =
+        set == null
+            ? Arrays.copyOfRange(smallSets.getWords(), start, start + smallSets.countWords(group))
+            : set.listValues();
     return Vectors.fromSortKeys(type, keys.length, keys, null);
   }
 }

@@ -1,5 +1,7 @@
 package dev.skipline.engine.collect;
 
+import java.util.Arrays;
+import dev.skipline.core.vector.Batch;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.LongVector;
@@ -25,6 +27,12 @@ final class TextSets implements GroupValues {
   @Override
   public void ensureCapacity(int groupCount) {
     numeric.ensureCapacity(groupCount);
+  }
+
+  @Override
+  public boolean clearGroups() {
+    others.clearGroups();
+    return numeric.clearGroups();
   }
 
   @Override
@@ -54,6 +62,52 @@ final class TextSets implements GroupValues {
       } else {
         numeric.addValue(groupIds[row], packedValues[row]);
       }
+    }
+  }
+
+  @Override
+  public void addHexText(int[] groupIds, Batch words) {
+    if (words.rowCount() == 0) {
+      return;
+    }
+    int format = (int) ((LongVector) words.columns().getLast()).values()[0];
+    int width = WordCodec.getWidth(format);
+    long[][] columns = new long[width][];
+    Arrays.setAll(columns, word -> ((LongVector) words.getColumn(word)).values());
+    long[] first = columns[0];
+    long[] last = columns[width - 1];
+    boolean[] nulls = words.getColumn(0).nulls();
+    long minLetterBits = WordCodec.requiresLetter(format) ? 0 : 1;
+    FormatSets sets = others.getSets(format);
+    long[] row = new long[width];
+    for (int index = 0, count = words.rowCount(); index < count; index++) {
+      if (nulls != null && nulls[index]) {
+        continue;
+      }
+      row[0] = first[index];
+      row[width - 1] = last[index];
+      for (int word = 1; word < width - 1; word++) {
+        row[word] = columns[word][index];
+      }
+      long letterBits = minLetterBits | WordCodec.findLetterBits(row[0]);
+      WordCodec.hashRow(row, width);
+      if (letterBits == 0) {
+        addDecodedRow(groupIds[index], format, row);
+      } else {
+        sets.addRow(groupIds[index], row, 0);
+      }
+    }
+  }
+
+  /** Adds a row whose string may have another format. */
+  private void addDecodedRow(int group, int format, long[] row) {
+    byte[] text = new byte[WordCodec.getMaxLength(format)];
+    int length = WordCodec.decodeRow(format, row, 0, text);
+    long packed = NumericText.packText(text, 0, length);
+    if (packed == NumericText.NOT_NUMERIC) {
+      others.addText(group, text, 0, length);
+    } else {
+      numeric.addValue(group, packed);
     }
   }
 

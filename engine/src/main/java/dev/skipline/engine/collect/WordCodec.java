@@ -71,17 +71,41 @@ final class WordCodec {
 
   /** Writes the row of a string to {@code row}, of {@link #getMaxWidth}, and returns its format. */
   int encodeText(byte[] bytes, int start, int length, long[] row) {
+    int format = packText(bytes, start, length, row);
+    hashRow(row, getWidth(format));
+    return format;
+  }
+
+  /** Like {@link #encodeText}, without {@link #hashRow}. */
+  int packText(byte[] bytes, int start, int length, long[] row) {
     int format = NO_FORMAT;
     if (length == UUID_LENGTH && bytes[start + 8] == '-') {
       format = encodeUuid(bytes, start, row);
     } else if (length >= MIN_HEX_LENGTH && length <= MAX_HEX_LENGTH) {
       format = encodeHex(bytes, start, length, row);
     }
-    if (format == NO_FORMAT) {
-      format = encodePlain(bytes, start, length, row);
-    }
-    row[0] = mixWord(row[0] ^ hashTail(row, 0, getWidth(format)));
-    return format;
+    return format == NO_FORMAT ? encodePlain(bytes, start, length, row) : format;
+  }
+
+  static void hashRow(long[] row, int width) {
+    row[0] = mixWord(row[0] ^ hashTail(row, 0, width));
+  }
+
+  static boolean isHexFormat(int format) {
+    return format >= FIRST_HEX_FORMAT;
+  }
+
+  /**
+   * Whether a string of only decimal digits belongs elsewhere than in the hexadecimal {@code
+   * format}: in that of lower case, or in {@link NumericText}.
+   */
+  static boolean requiresLetter(int format) {
+    return (format & 1) == 1 || getMaxLength(format) <= NumericText.MAX_LENGTH;
+  }
+
+  /** Returns 0 unless a hexadecimal digit of {@code word}, which is not hashed, is a letter. */
+  static long findLetterBits(long word) {
+    return word & ((word << 1) | (word << 2)) & 0x8888888888888888L;
   }
 
   private int encodeUuid(byte[] bytes, int start, long[] row) {

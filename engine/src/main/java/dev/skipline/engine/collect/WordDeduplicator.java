@@ -40,15 +40,21 @@ final class WordDeduplicator {
 
   /** Moves the distinct rows of {@code words[0..wordCount)} to its start, and returns their end. */
   int removeDuplicates(long[] words, int wordCount, int width) {
-    int count = findDistinct(words, 0, wordCount, width);
-    if (count * width < wordCount) {
-      copy = memory.growArray(copy, (long) count * width);
-      for (int i = 0; i < count; i++) {
-        copyRow(words, distinctOffsets[i], copy, i * width, width);
-      }
-      System.arraycopy(copy, 0, words, 0, count * width);
+    copy = memory.growArray(copy, wordCount);
+    int end = copyDistinct(words, 0, wordCount, width, copy, 0);
+    if (end < wordCount) {
+      System.arraycopy(copy, 0, words, 0, end);
     }
-    return count * width;
+    return end;
+  }
+
+  /** Copies the distinct rows of {@code words[from..to)} to another array, and returns their end. */
+  int copyDistinct(long[] words, int from, int to, int width, long[] target, int targetOffset) {
+    int count = findDistinct(words, from, to, width);
+    for (int i = 0; i < count; i++) {
+      copyRow(words, distinctOffsets[i], target, targetOffset + i * width, width);
+    }
+    return targetOffset + count * width;
   }
 
   /** Like {@link #removeDuplicates}, but may keep them if similar buffers had few. */

@@ -22,7 +22,7 @@ import java.nio.ByteOrder;
 record WordSection(int format, boolean isPartitioned, ByteRange rows) {
   static final int PARTITION_BITS = LongRun.PARTITION_BITS;
 
-  private static final int HEADER_BYTES = 1 + Long.BYTES;
+  static final int HEADER_BYTES = 1 + Long.BYTES;
 
   private static final long PARTITIONED_FLAG = 1L << 40;
   private static final ValueLayout.OfLong WORD =
@@ -78,15 +78,20 @@ record WordSection(int format, boolean isPartitioned, ByteRange rows) {
 
   ByteRange writeHeader() {
     byte[] bytes = new byte[HEADER_BYTES];
-    bytes[0] = -1;
+    writeHeader(format, isPartitioned, rows.getLength(), bytes, 0);
+    return new ByteRange(bytes, 0, HEADER_BYTES);
+  }
+
+  static void writeHeader(
+      int format, boolean isPartitioned, int rowBytes, byte[] target, int offset) {
+    target[offset] = -1;
     LittleEndian.putLong(
-        bytes,
-        1,
+        target,
+        offset + 1,
         Long.MIN_VALUE
             | (isPartitioned ? PARTITIONED_FLAG : 0)
             | ((long) format << Integer.SIZE)
-            | rows.getLength());
-    return new ByteRange(bytes, 0, HEADER_BYTES);
+            | rowBytes);
   }
 
   int getWordCount() {
@@ -95,7 +100,11 @@ record WordSection(int format, boolean isPartitioned, ByteRange rows) {
 
   /** Returns the partition of the row that starts at word {@code index}. */
   int getPartition(int index) {
-    return selectPartition(LittleEndian.getLong(rows.bytes(), rows.start() + index * Long.BYTES));
+    return selectPartition(getWord(index));
+  }
+
+  long getWord(int index) {
+    return LittleEndian.getLong(rows.bytes(), rows.start() + index * Long.BYTES);
   }
 
   /**

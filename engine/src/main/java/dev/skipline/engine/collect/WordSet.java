@@ -166,6 +166,12 @@ final class WordSet {
     }
   }
 
+  /** Ends the use of this set. */
+  void releaseMemory() {
+    memory.addBytes(
+        -Long.BYTES * (buffer.length + runWordCount) - (long) RUN_OVERHEAD_BYTES * runs.size());
+  }
+
   /** Returns the number of distinct rows, and passes each to {@code consumer} if there is one. */
   long readDistinctRows(WordDeduplicator.@Nullable RowConsumer consumer) {
     if (runs.isEmpty()) {

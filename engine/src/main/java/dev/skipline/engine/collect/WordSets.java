@@ -1,34 +1,29 @@
 package dev.skipline.engine.collect;
 
-import static java.util.Objects.requireNonNull;
-
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The strings of each group as one {@link WordSet} for each of their {@link WordCodec} formats.
+ * The strings of each group in {@link FormatSets} for each {@link WordCodec} format.
  * Their serialized form is any sequence of {@link TextEntries} and {@link WordSection}s.
  */
 final class WordSets {
-  private static final int BYTES_PER_SET = 80;
+  private static final int BYTES_PER_FORMAT = 256;
   private static final int ENTRY_PAGE_BYTES = 1 << 16;
 
   private final MemoryReservation memory;
   private final WordDeduplicator deduplicator;
   private final WordCodec codec = new WordCodec();
-  private final IntArrayList usedFormats = new IntArrayList();
-
-  /** By format, and then by group. */
-  private @Nullable WordSet[] @Nullable [] sets = {};
-
+  private final List<FormatSets> usedSets = new ArrayList<>();
+  private @Nullable FormatSets[] setsByFormat = {};
   private long[] row = {};
   private byte[] text = {};
   private boolean writesSections;
@@ -46,31 +41,24 @@ final class WordSets {
     if (row.length < WordCodec.getMaxWidth(length)) {
       row = memory.growArray(row, WordCodec.getMaxWidth(length));
     }
-    getSet(codec.encodeText(bytes, start, length, row), group).addRow(row, 0);
+    getSets(codec.encodeText(bytes, start, length, row)).addRow(group, row, 0);
   }
 
-  private WordSet getSet(int format, int group) {
-    WordSet set = findSet(format, group);
-    return set == null ? createSet(format, group) : set;
+  FormatSets getSets(int format) {
+    FormatSets sets = format < setsByFormat.length ? setsByFormat[format] : null;
+    return sets == null ? createSets(format) : sets;
   }
 
-  private @Nullable WordSet findSet(int format, int group) {
-    @Nullable WordSet[] setsByGroup = format < sets.length ? sets[format] : null;
-    return setsByGroup != null && group < setsByGroup.length ? setsByGroup[group] : null;
+  private FormatSets createSets(int format) {
+    setsByFormat = memory.growArray(setsByFormat, format + 1L);
+    memory.addBytes(BYTES_PER_FORMAT);
+    usedSets.add(new FormatSets(format, memory, deduplicator));
+    setsByFormat[format] = usedSets.getLast();
+    return usedSets.getLast();
   }
 
-  private WordSet createSet(int format, int group) {
-    sets = memory.growArray(sets, format + 1L);
-    if (sets[format] == null) {
-      sets[format] = new WordSet[0];
-      usedFormats.add(format);
-    }
-    @Nullable WordSet[] setsByGroup = memory.growArray(requireNonNull(sets[format]), group + 1L);
-    sets[format] = setsByGroup;
-    memory.addBytes(BYTES_PER_SET);
-    WordSet set = new WordSet(format, memory, deduplicator);
-    setsByGroup[group] = set;
-    return set;
+  void clearGroups() {
+    usedSets.forEach(FormatSets::clearGroups);
   }
 
   /** Adds the result of {@link #serializeGroups}, whose bytes may be retained. */
@@ -83,7 +71,7 @@ final class WordSets {
           // A section exists only if every node can read one.
           writesSections = true;
           WordSection section = WordSection.readSection(bytes, offset);
-          getSet(section.format(), groupIds[index]).addSection(section);
+          getSets(section.format()).addSection(groupIds[index], section);
           offset = section.rows().end();
         } else {
           int length = TextEntries.readLength(bytes, offset);
@@ -95,27 +83,43 @@ final class WordSets {
   }
 
   Vector serializeGroups(int from, int count) {
-    return ByteRange.concatenateRows(
-        count,
-        index -> writesSections ? writeSections(from + index) : writeEntries(from + index),
-        memory::addBytes);
-  }
-
-  private List<ByteRange> writeSections(int group) {
+    if (usedSets.isEmpty()) {
+      return new TextVector(count, ByteArrays.EMPTY_ARRAY, new int[count], new int[count], null);
+    }
+    if (!writesSections) {
+      return ByteRange.concatenateRows(
+          count, index -> writeEntries(from + index), memory::addBytes);
+    }
     List<ByteRange> ranges = new ArrayList<>();
-    for (int i = 0; i < usedFormats.size(); i++) {
-      WordSet set = findSet(usedFormats.getInt(i), group);
-      if (set != null) {
-        set.serialize(ranges);
+    TextVector serialized =
+        ByteRange.concatenateRows(
+            count,
+            index -> countSmallBytes(from + index),
+            index -> {
+              ranges.clear();
+              for (int i = 0; i < usedSets.size(); i++) {
+                usedSets.get(i).serializeLargeSet(from + index, ranges);
+              }
+              return ranges;
+            },
+            memory::addBytes);
+    for (int index = 0; index < count; index++) {
+      for (int i = 0, offset = serialized.starts()[index]; i < usedSets.size(); i++) {
+        offset = usedSets.get(i).writeSmallSet(from + index, serialized.bytes(), offset);
       }
     }
-    return ranges;
+    return serialized;
+  }
+
+  private long countSmallBytes(int group) {
+    long byteCount = 0;
+    for (int i = 0; i < usedSets.size(); i++) {
+      byteCount += usedSets.get(i).countSmallBytes(group);
+    }
+    return byteCount;
   }
 
   private List<ByteRange> writeEntries(int group) {
-    if (usedFormats.isEmpty()) {
-      return List.of();
-    }
     List<ByteRange> pages = new ArrayList<>();
     ByteArrayList page = new ByteArrayList();
     readTexts(
@@ -136,9 +140,8 @@ final class WordSets {
 
   long countValues(int group) {
     long count = 0;
-    for (int i = 0; i < usedFormats.size(); i++) {
-      WordSet set = findSet(usedFormats.getInt(i), group);
-      count += set == null ? 0 : set.readDistinctRows(null);
+    for (int i = 0; i < usedSets.size(); i++) {
+      count += usedSets.get(i).readDistinctRows(group, null);
     }
     return count;
   }
@@ -146,11 +149,9 @@ final class WordSets {
   /** Returns at least the bytes of a group's strings and of their offsets in a vector. */
   long estimateTextBytes(int group) {
     long byteCount = 0;
-    for (int i = 0; i < usedFormats.size(); i++) {
-      int format = usedFormats.getInt(i);
-      WordSet set = findSet(format, group);
+    for (FormatSets sets : usedSets) {
       byteCount +=
-          set == null ? 0 : set.readDistinctRows(null) * (WordCodec.getMaxLength(format) + 16L);
+          sets.readDistinctRows(group, null) * (WordCodec.getMaxLength(sets.getFormat()) + 16L);
     }
     return byteCount;
   }
@@ -161,15 +162,13 @@ final class WordSets {
 
   /** Passes each distinct string at the start of an array, with its length. */
   private void readTexts(int group, ObjIntConsumer<byte[]> consumer) {
-    for (int i = 0; i < usedFormats.size(); i++) {
-      int format = usedFormats.getInt(i);
-      WordSet set = findSet(format, group);
-      if (set != null) {
-        text = memory.growArray(text, WordCodec.getMaxLength(format));
-        set.readDistinctRows(
-            (words, offset) ->
-                consumer.accept(text, WordCodec.decodeRow(format, words, offset, text)));
-      }
+    for (FormatSets sets : usedSets) {
+      int format = sets.getFormat();
+      text = memory.growArray(text, WordCodec.getMaxLength(format));
+      sets.readDistinctRows(
+          group,
+          (words, offset) ->
+              consumer.accept(text, WordCodec.decodeRow(format, words, offset, text)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.AggregateInput;
@@ -15,23 +16,35 @@ import org.jspecify.annotations.Nullable;
  * @param index the index of the input in the aggregator
  * @param coded null if the input gains nothing from the codes of its argument
  * @param mergesStates whether the arguments are stored states
+ * @param hexText set for a set of the strings of a column
  */
 record ChunkInput(
     int index,
     StateType stateType,
     List<ChunkExpression> values,
     @Nullable CodedInput coded,
-    boolean mergesStates) {
+    boolean mergesStates,
+    @Nullable HexTextReader hexText) {
 
   static ChunkInput compile(
       Aggregator aggregator, int index, AggregateInput input, ChunkReader reader) {
     List<ChunkExpression> values = ChunkExpression.compileAll(input.values(), reader);
+    StateType type = aggregator.getStateType(index);
+    ColumnReader column = values.size() == 1 ? values.getFirst().findPlainColumn() : null;
+    boolean collectsText =
+        type.kind() == StateType.Kind.DISTINCT_VALUES
+            && !type.boxed()
+            && !Vectors.hasSortKeys(type.valueType())
+            && !aggregator.mergesInput();
     return new ChunkInput(
         index,
-        aggregator.getStateType(index),
+        type,
         values,
         values.size() == 1 ? CodedInput.create(aggregator, index, reader.getMemory()) : null,
-        aggregator.mergesInput());
+        aggregator.mergesInput(),
+        column != null && collectsText && reader.isPruningEnabled()
+            ? new HexTextReader(column, reader.getMemory())
+            : null);
   }
 
   /** Prepares for {@code rowCount} rows of the reader's current chunk. */
@@ -76,6 +89,10 @@ record ChunkInput(
       if (words != null) {
         vectors.add(words);
         continue;
+      }
+      Batch hexWords = hexText == null ? null : hexText.readWords(block);
+      if (hexWords != null) {
+        return hexWords;
       }
       // An accumulator may retain the bytes of a serialized state.
       boolean isRetained = mergesStates && !value.getTextColumns().isEmpty();

@@ -321,6 +321,61 @@ class GroupValuesTest {
     assertThat(Arrays.equals(listSorted(sets), Arrays.stream(values).sorted().toArray())).isTrue();
   }
 
+  /** Skewed groups are small or large, change between the two, and are read between additions. */
+  @Test
+  void manyGroupsOfAllSizesHoldEachValueOnce() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 200) / 8; seed++) {
+      Random random = new Random(seed);
+      DataType type = seed % 2 == 0 ? DataType.TEXT : DataType.BIGINT;
+      int groupCount = 1 + random.nextInt(1 << random.nextInt(4, 16));
+      int[] allGroups = Vectors.createSequence(0, groupCount);
+      GroupValues sets = createSets(type, TestRows.createBudget());
+      Set<List<Object>> expected = new HashSet<>();
+      for (int batch = 0; batch < 6; batch++) {
+        if (random.nextInt(5) == 0) {
+          sets = sets.clearGroups() ? sets : createSets(type, TestRows.createBudget());
+          expected.clear();
+        }
+        sets.ensureCapacity(groupCount);
+        List<Object> values = generateValues(random, type, 18);
+        int[] groupIds =
+            random
+                .doubles(values.size())
+                .mapToInt(fraction -> (int) (groupCount * Math.pow(fraction, 3)))
+                .toArray();
+        GroupValues target = random.nextBoolean() ? sets : createSets(type, TestRows.createBudget());
+        target.ensureCapacity(groupCount);
+        target.addValues(groupIds, VectorBuilder.buildVector(type, values));
+        if (target != sets) {
+          if (random.nextBoolean()) {
+            target.allowWordSections();
+          }
+          sets.addSerialized(allGroups, target.serializeGroups(0, groupCount));
+        }
+        for (int row = 0; row < groupIds.length; row++) {
+          expected.add(List.of(groupIds[row], values.get(row)));
+        }
+        if (batch == 5 || random.nextBoolean()) {
+          assertSamePairs(sets, type, groupCount, expected, seed);
+        }
+      }
+    }
+  }
+
+  private static void assertSamePairs(
+      GroupValues sets, DataType type, int groupCount, Set<List<Object>> expected, int seed) {
+    long count = 0;
+    Set<List<Object>> actual = new HashSet<>();
+    for (int group = 0; group < groupCount; group++) {
+      count += sets.countValues(group);
+      for (Object value : Vectors.boxValues(sets.readValues(group, type))) {
+        actual.add(List.of(group, value));
+      }
+    }
+    assertThat(count).as("seed %d", seed).isEqualTo(expected.size());
+    assertThat(actual.equals(expected)).as("seed %d", seed).isTrue();
+  }
+
   /** The first word is a hash, so only a comparison of all words tells these rows apart. */
   @ParameterizedTest
   @CsvSource({"1", "2", "3", "4", "9"})

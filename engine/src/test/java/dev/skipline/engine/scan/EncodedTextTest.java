@@ -6,6 +6,7 @@ import static dev.skipline.engine.TestExpressions.createDistinct;
 import static dev.skipline.engine.TestRows.pickElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.join.KeyLookup;
@@ -122,6 +123,36 @@ class EncodedTextTest extends ScanFixture {
     checkGroups(createCall("left", TEXT, 11), Expression.TRUE);
     checkGroups(createCall("right", TEXT, 7), Expression.TRUE);
     checkTextAggregates(TEXT, Expression.TRUE);
+  }
+
+  /** Chunks of one shape are read as words, and the others, which repeat their values, as strings. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 11, 16, 20, 32, 36, 40, 64})
+  void hexadecimalIdentifiersAreEqualInAllEncodings(int length) throws IOException {
+    List<String> allTexts = new ArrayList<>();
+    for (String letters : List.of("abcdef", "ABCDEF", "aB")) {
+      List<String> texts = new ArrayList<>();
+      while (texts.size() < CHUNK_ROWS) {
+        String digits = "0123456789" + (random.nextInt(8) == 0 ? "" : letters);
+        char[] text = drawString(digits, length).toCharArray();
+        if (length == 36) {
+          text[8] = text[13] = text[18] = text[23] = '-';
+        }
+        texts.add(letters.startsWith("A") && random.nextInt(9) == 0 ? null : new String(text));
+      }
+      addSegment(List.of(createChunk(texts, false)));
+      allTexts.addAll(texts);
+    }
+    assertThat(segments.values())
+        .anyMatch(
+            segment -> segment.openColumn(0, 3, DataType.TEXT).toString().contains("text pattern"));
+    for (int from = 0; from < allTexts.size(); from += CHUNK_ROWS) {
+      List<String> texts = new ArrayList<>(allTexts.subList(from, from + CHUNK_ROWS));
+      texts.set(0, "no identifier, and longer than a pattern".repeat(2));
+      addSegment(List.of(createChunk(texts, false)));
+    }
+    checkTextAggregates(TEXT, Expression.TRUE);
+    checkTextAggregates(TEXT, generateSelection());
   }
 
   private void checkGroups(Expression key, Expression predicate) {
