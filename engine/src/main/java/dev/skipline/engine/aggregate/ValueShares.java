@@ -2,6 +2,10 @@ package dev.skipline.engine.aggregate;
 
 import static dev.skipline.engine.partition.PackedRows.PARTITION_COUNT;
 
+import dev.skipline.engine.vector.Vectors;
+import java.util.function.BiConsumer;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
@@ -113,28 +117,57 @@ public record ValueShares(int[] shareCounts, int[] stripedCalls) {
         .toArray();
   }
 
-  /** Returns {@code partial} as packed batches. Every node assigns a value to the same bucket. */
-  public List<Batch> packPartial(ScanOutput.Groups groups, Batch partial) {
+  /**
+   * Returns {@code partials} as packed batches, with one cell for each share. Every node assigns a
+   * value to the same bucket.
+   */
+  public List<Batch> packPartials(ScanOutput.Groups groups, List<Batch> partials) {
     List<DataType> types = AggregateStates.getPartialTypes(groups);
     List<Batch> packed = new ArrayList<>();
-    if (PackedRows.isPacked(partial, types)) {
-      List<PackedRows> wholeCells = new ArrayList<>();
-      for (PackedRows cell : PackedRows.listAll(partial)) {
-        if (shareCounts[cell.getPartition()] == 1) {
-          wholeCells.add(cell);
-        } else {
-          addShares(
-              groups, RowUnpacker.unpackBatch(types, List.of(cell)), cell.getPartition(), packed);
-        }
+    Map<Integer, List<Batch>> dividedRows = new TreeMap<>();
+    BiConsumer<Integer, Batch> divider =
+        (bucket, rows) -> dividedRows.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(rows);
+    for (Batch partial : partials) {
+      Batch whole =
+          PackedRows.isPacked(partial, types)
+              ? separateCells(partial, types, divider)
+              : separateRows(groups, partial, divider);
+      if (whole != null) {
+        packed.add(whole);
       }
-      if (!wholeCells.isEmpty()) {
-        packed.add(
-            wholeCells.size() == partial.rowCount()
-                ? partial
-                : PackedRows.concatenateCells(wholeCells));
-      }
-      return packed;
     }
+    dividedRows.forEach(
+        (bucket, pieces) ->
+            addShares(
+                groups,
+                pieces.size() == 1 ? pieces.getFirst() : Vectors.concatenateBatches(types, pieces),
+                bucket,
+                packed));
+    return packed;
+  }
+
+  /** Passes the rows of each divided bucket, and returns the other cells if there are any. */
+  private @Nullable Batch separateCells(
+      Batch partial, List<DataType> types, BiConsumer<Integer, Batch> divider) {
+    List<PackedRows> wholeCells = new ArrayList<>();
+    for (PackedRows cell : PackedRows.listAll(partial)) {
+      if (shareCounts[cell.getPartition()] == 1) {
+        wholeCells.add(cell);
+      } else {
+        divider.accept(cell.getPartition(), RowUnpacker.unpackBatch(types, List.of(cell)));
+      }
+    }
+    if (wholeCells.isEmpty()) {
+      return null;
+    }
+    return wholeCells.size() == partial.rowCount()
+        ? partial
+        : PackedRows.concatenateCells(wholeCells);
+  }
+
+  /** Like {@link #separateCells}, for a batch that is not packed yet. */
+  private @Nullable Batch separateRows(
+      ScanOutput.Groups groups, Batch partial, BiConsumer<Integer, Batch> divider) {
     int[] buckets = findKeyBuckets(groups, partial);
     IntArrayList wholeRows = new IntArrayList();
     Int2ObjectOpenHashMap<IntArrayList> rowsByBucket = new Int2ObjectOpenHashMap<>();
@@ -144,15 +177,12 @@ public record ValueShares(int[] shareCounts, int[] stripedCalls) {
               : rowsByBucket.computeIfAbsent(buckets[row], _ -> new IntArrayList()))
           .add(row);
     }
-    if (!wholeRows.isEmpty()) {
-      packed.add(
-          RowPacker.packBatch(
-              partial.selectRows(wholeRows.elements(), wholeRows.size()), groups.keys().size()));
-    }
     rowsByBucket.forEach(
-        (bucket, rows) ->
-            addShares(groups, partial.selectRows(rows.elements(), rows.size()), bucket, packed));
-    return packed;
+        (bucket, rows) -> divider.accept(bucket, partial.selectRows(rows.elements(), rows.size())));
+    return wholeRows.isEmpty()
+        ? null
+        : RowPacker.packBatch(
+            partial.selectRows(wholeRows.elements(), wholeRows.size()), groups.keys().size());
   }
 
   private void addShares(ScanOutput.Groups groups, Batch rows, int keyBucket, List<Batch> packed) {

@@ -1,5 +1,6 @@
 package dev.skipline.engine.exchange;
 
+import java.util.Deque;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.vector.Batch;
@@ -29,6 +30,9 @@ public record GroupMerge(
   /** The feature level from which all nodes can split values by range. */
   public static final int STRIPES_FEATURE_LEVEL = 5;
 
+  /** Partials of up to this size in all are split together, since each cell has a fixed cost. */
+  private static final long MAX_JOINED_BYTES = 16 << 20;
+
   public GroupMerge(ScanOutput.Groups groups, GroupSelection selection, int valueBucketCount) {
     this(groups, selection, valueBucketCount, false, null);
   }
@@ -48,6 +52,31 @@ public record GroupMerge(
 
   /** Returns a partial batch of a scan as packed batches, whose cells are in their buckets. */
   public List<Batch> packPartial(Batch partial) {
-    return shares != null ? shares.packPartial(groups, partial) : PartialPartitioner.packPartial(groups, partial, valueBucketCount, usesStripes);
+    return packPartials(List.of(partial));
+  }
+
+  /** Like {@link #packPartial}, for the result of {@link #takeNextPartials}. */
+  public List<Batch> packPartials(List<Batch> partials) {
+    if (shares != null) {
+      return shares.packPartials(groups, partials);
+    }
+    List<Batch> packed = new ArrayList<>();
+    for (Batch partial : partials) {
+      packed.addAll(PartialPartitioner.packPartial(groups, partial, valueBucketCount, usesStripes));
+    }
+    return packed;
+  }
+
+  /** Removes and returns the leading {@code partials} that are best packed together. */
+  public List<Batch> takeNextPartials(Deque<Batch> partials) {
+    List<Batch> next = new ArrayList<>();
+    long byteCount = 0;
+    do {
+      next.add(partials.removeFirst());
+      byteCount += next.getLast().estimateBytes();
+    } while (shares != null
+        && !partials.isEmpty()
+        && byteCount + partials.getFirst().estimateBytes() <= MAX_JOINED_BYTES);
+    return next;
   }
 }

@@ -1,5 +1,7 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.aggregate.StateType;
+import java.util.stream.IntStream;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
@@ -34,6 +36,10 @@ final class GroupResultBuilder implements ResultBuilder {
 
   private static final double MAX_SETTLED_NEW_SHARE = 0.25;
   private static final int MIN_LARGE_GROUPS = 2048;
+
+  /** Sets take values as words and in bulk, which costs less than to scatter their rows. */
+  private static final int MIN_LARGE_SET_GROUPS = PartialMerger.MAX_UNPARTITIONED_GROUPS;
+
   private static final long MIN_COLLECTED_BYTES = 4 << 20;
 
   /** So do wide groups that hardly repeat, at this size. */
@@ -209,7 +215,7 @@ final class GroupResultBuilder implements ResultBuilder {
       long sampleRowCount = rowCount - sampleStartRowCount;
       double newShare = (double) (groupCount - sampleStartGroupCount) / sampleRowCount;
       boolean collectsRows =
-          groupCount >= MIN_LARGE_GROUPS
+          groupCount >= (collectsOnlySets() ? MIN_LARGE_SET_GROUPS : MIN_LARGE_GROUPS)
               && newShare < MAX_SETTLED_NEW_SHARE
               && byteCount - sampleStartBytes >= MIN_COLLECTED_ROW_BYTES * sampleRowCount
               && byteCount >= MIN_COLLECTED_BYTES
@@ -230,6 +236,13 @@ final class GroupResultBuilder implements ResultBuilder {
         }
         moveGroups();
       }
+    }
+
+    private boolean collectsOnlySets() {
+      return IntStream.range(0, aggregator.getInputs().size())
+          .mapToObj(aggregator::getStateType)
+          .filter(StateType::isUnbounded)
+          .allMatch(type -> type.kind() == StateType.Kind.DISTINCT_VALUES && !type.boxed());
     }
 
     /** Empties the table into the partitions, and returns their entry for further rows. */

@@ -2,6 +2,8 @@ package dev.skipline.engine.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Arrays;
 import dev.skipline.engine.aggregate.PartialSizes;
 import dev.skipline.engine.aggregate.ValueShares;
@@ -51,7 +53,9 @@ public final class TestMerges {
     List<Batch> results = new ArrayList<>();
     try (TaskOutput output = new TaskOutput(new OutputSpace(SpillSpace.NONE, 0), budget, 0);
         BucketMerger merger = new BucketMerger(merge, budget)) {
-      partials.forEach(partial -> merge.packPartial(partial).forEach(output::addPacked));
+      for (Deque<Batch> unread = new ArrayDeque<>(partials); !unread.isEmpty(); ) {
+        merge.packPartials(merge.takeNextPartials(unread)).forEach(output::addPacked);
+      }
       output.seal();
       CellReader reader = output.openReader(1 << 10);
       for (int run = 0; run < runCount; run++) {

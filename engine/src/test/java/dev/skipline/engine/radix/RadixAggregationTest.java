@@ -7,6 +7,7 @@ import static dev.skipline.engine.TestExpressions.createDistinct;
 import static dev.skipline.engine.TestRows.pickElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.engine.aggregate.ValueShares;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -86,6 +87,10 @@ class RadixAggregationTest {
             groups,
             TestMerges.mergeByBucket(groups, partials, true, TestRows.createBudget()),
             batches);
+      }
+      if (ValueShares.canSplit(groups)) {
+        assertSameResults(
+            groups, TestMerges.mergeByShare(groups, partials, 900, TestRows.createBudget()), batches);
       }
       assertSameResults(groups, readFinalGroups(groups, batches), batches);
       if (seed % 2 == 0) {
@@ -250,6 +255,8 @@ class RadixAggregationTest {
           groups,
           TestMerges.mergeByBucket(groups, partials, true, TestRows.createBudget()),
           batches);
+      assertSameResults(
+          groups, TestMerges.mergeByShare(groups, partials, 9, TestRows.createBudget()), batches);
     }
   }
 

@@ -286,9 +286,10 @@ final class RetainedResults {
     Deque<Batch> partials = new ArrayDeque<>();
     requireNonNull(entry.result).partials().forEach(partials::addAll);
     entry.result = null;
-    for (Batch partial = partials.pollFirst(); partial != null; partial = partials.pollFirst()) {
-      List<Batch> packed = merge.packPartial(partial);
-      entry.task.getMemory().releaseBytes(partial.estimateBytes());
+    while (!partials.isEmpty()) {
+      List<Batch> next = merge.takeNextPartials(partials);
+      List<Batch> packed = merge.packPartials(next);
+      entry.task.getMemory().releaseBytes(Batch.sumBytes(next));
       packed.forEach(output::addPacked);
     }
   }
