@@ -1,7 +1,7 @@
 package dev.skipline.broker.dispatch;
 
-import dev.skipline.engine.aggregate.PartialSizes;
 import dev.skipline.broker.routing.RoutedNode;
+import dev.skipline.engine.aggregate.PartialSizes;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.planner.access.ScanTask;

@@ -2,7 +2,6 @@ package dev.skipline.broker.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.StageOutput;
 import dev.skipline.broker.read.GroupQuery;
@@ -12,6 +11,7 @@ import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
 import dev.skipline.broker.scan.MergeLayouts;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.engine.exchange.Fragment;
 import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.TaskOutput;
@@ -87,10 +87,12 @@ final class ScanStage implements Stage {
     if (context.router().getFeatureLevel() >= ValueShares.FEATURE_LEVEL
         && ValueShares.canSplit(layout)) {
       ValueShares shares =
-          taskCount == 1 ? null : ValueShares.planShares(
-              RemoteResult.sumPartialSizes(held),
-              scan.getRemoteResults().sumBytes() / taskCount / SHARES_PER_TASK,
-              splitsByValue);
+          taskCount == 1
+              ? null
+              : ValueShares.planShares(
+                  RemoteResult.sumPartialSizes(held),
+                  scan.getRemoteResults().sumBytes() / taskCount / SHARES_PER_TASK,
+                  splitsByValue);
       if (shares != null) {
         return new GroupMerge(layout, shares);
       }

@@ -2,7 +2,6 @@ package dev.skipline.broker.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.broker.read.RemoteGroups;
 import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.broker.routing.Router;
@@ -12,6 +11,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.exchange.Fragment;
+import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.operator.PlanExecutor;
 import dev.skipline.engine.plan.Plan;

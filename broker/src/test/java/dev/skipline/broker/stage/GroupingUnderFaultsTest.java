@@ -2,7 +2,6 @@ package dev.skipline.broker.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.engine.aggregate.ValueShares;
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import dev.skipline.broker.cache.ResultCache;
@@ -17,6 +16,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;

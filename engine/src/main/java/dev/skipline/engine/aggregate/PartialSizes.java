@@ -48,7 +48,8 @@ public record PartialSizes(long[] bucketBytes, long rowCount, long[] denseExcess
       int[] buckets = ValueShares.findKeyBuckets(groups, partial);
       for (Vector column : partial.columns()) {
         for (int row = 0; row < buckets.length; row++) {
-          bucketBytes[buckets[row]] += 2 + (column instanceof TextVector text ? text.getLength(row) : 0);
+          bucketBytes[buckets[row]] +=
+              2 + (column instanceof TextVector text ? text.getLength(row) : 0);
         }
       }
       addDenseExcess(groups, partial, denseExcessBytes);

@@ -2,10 +2,6 @@ package dev.skipline.engine.aggregate;
 
 import static dev.skipline.engine.partition.PackedRows.PARTITION_COUNT;
 
-import dev.skipline.engine.vector.Vectors;
-import java.util.function.BiConsumer;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
@@ -14,11 +10,15 @@ import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.partition.RowUnpacker;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,8 @@ public record ValueShares(int[] shareCounts, int[] stripedCalls) {
    * Returns shares of at most about {@code maxShareBytes}. Returns null if no bucket needs them, or
    * if the groups are many and {@code allowsManyGroups} is not set.
    */
-  public static @Nullable ValueShares planShares(PartialSizes sizes, long maxShareBytes, boolean allowsManyGroups) {
+  public static @Nullable ValueShares planShares(
+      PartialSizes sizes, long maxShareBytes, boolean allowsManyGroups) {
     long totalBytes = Arrays.stream(sizes.bucketBytes()).sum();
     long meanBytes = totalBytes / PARTITION_COUNT;
     long shareBytes = Math.max(1, Math.max(maxShareBytes, meanBytes));
@@ -68,7 +69,8 @@ public record ValueShares(int[] shareCounts, int[] stripedCalls) {
                     : Math.clamp(Math.ceilDiv(bytes, shareBytes), 1, PARTITION_COUNT))
             .toArray();
     if (Arrays.stream(shareCounts).allMatch(count -> count == 1)
-        || (!allowsManyGroups && sizes.rowCount() > Math.max(MAX_SMALL_ROW_COUNT, totalBytes / MIN_BYTES_PER_ROW))) {
+        || (!allowsManyGroups
+            && sizes.rowCount() > Math.max(MAX_SMALL_ROW_COUNT, totalBytes / MIN_BYTES_PER_ROW))) {
       return null;
     }
     long[] denseExcessBytes = sizes.denseExcessBytes();
@@ -136,13 +138,12 @@ public record ValueShares(int[] shareCounts, int[] stripedCalls) {
         packed.add(whole);
       }
     }
-    dividedRows.forEach(
-        (bucket, pieces) ->
-            addShares(
-                groups,
-                pieces.size() == 1 ? pieces.getFirst() : Vectors.concatenateBatches(types, pieces),
-                bucket,
-                packed));
+    dividedRows.forEach((bucket, pieces) ->
+        addShares(
+            groups,
+            pieces.size() == 1 ? pieces.getFirst() : Vectors.concatenateBatches(types, pieces),
+            bucket,
+            packed));
     return packed;
   }
 

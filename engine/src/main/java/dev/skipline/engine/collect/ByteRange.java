@@ -1,13 +1,13 @@
 package dev.skipline.engine.collect;
 
-import java.util.function.IntToLongFunction;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.TextVector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 
 /** The bytes {@code [start, end)} of a serialized list or set. */

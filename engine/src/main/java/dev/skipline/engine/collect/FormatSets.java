@@ -1,7 +1,7 @@
 package dev.skipline.engine.collect;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.skipline.core.memory.MemoryReservation;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

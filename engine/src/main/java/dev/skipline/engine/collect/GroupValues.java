@@ -1,8 +1,8 @@
 package dev.skipline.engine.collect;
 
-import dev.skipline.core.vector.Batch;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import java.util.List;
 

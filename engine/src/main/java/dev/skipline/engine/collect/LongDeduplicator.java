@@ -4,9 +4,9 @@ import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
 import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
 
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.core.memory.MemoryReservation;
 import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.LongVector;
@@ -71,7 +71,9 @@ final class LongDeduplicator {
       }
     }
     distinctCount = 0;
-    return count <= MAX_UNSPLIT_VALUES ? findDistinct(partitionValues, count) : splitPartition(count);
+    return count <= MAX_UNSPLIT_VALUES
+        ? findDistinct(partitionValues, count)
+        : splitPartition(count);
   }
 
   /** Divides a partition that exceeds the CPU cache by the next bits of its hash. */

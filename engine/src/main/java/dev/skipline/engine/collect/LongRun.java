@@ -162,7 +162,9 @@ final class LongRun {
     }
   }
 
-  /** Reads the partitions below {@code endPartition}, and appends them as a run if they have values. */
+  /**
+   * Reads the partitions below {@code endPartition}, and appends them as a run if they have values.
+   */
   void appendPartitions(int endPartition, ByteArrayList target) {
     int start = offset;
     while ((int) header < endPartition) {

@@ -19,7 +19,9 @@ final class RepeatSampler {
     return false;
   }
 
-  /** Records that a search has left {@code distinctSize} of {@code size}, and returns the former. */
+  /**
+   * Records that a search has left {@code distinctSize} of {@code size}, and returns the former.
+   */
   int recordSearch(int size, int distinctSize) {
     skipCounts[Integer.numberOfLeadingZeros(size)] =
         (byte) (distinctSize > size - size / 4 ? SKIPS_PER_SAMPLE : 0);

@@ -1,7 +1,7 @@
 package dev.skipline.engine.collect;
 
-import dev.skipline.storage.io.LittleEndian;
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.storage.io.LittleEndian;
 import java.util.Arrays;
 
 /**
@@ -49,7 +49,8 @@ final class SmallSets {
 
   private int groupCount;
 
-  SmallSets(int width, MemoryReservation memory, WordDeduplicator deduplicator, LargeSets largeSets) {
+  SmallSets(
+      int width, MemoryReservation memory, WordDeduplicator deduplicator, LargeSets largeSets) {
     this.width = width;
     this.memory = memory;
     this.deduplicator = deduplicator;

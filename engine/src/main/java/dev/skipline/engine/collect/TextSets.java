@@ -1,14 +1,14 @@
 package dev.skipline.engine.collect;
 
-import java.util.Arrays;
-import dev.skipline.core.vector.Batch;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.vector.Vectors;
+import java.util.Arrays;
 import java.util.List;
 
 /** A set of strings for each group, in two parts: {@link NumericText} as longs, and the others. */
@@ -120,8 +120,7 @@ final class TextSets implements GroupValues {
   @Override
   public List<Vector> serializeGroups(int from, int count) {
     return List.of(
-        numeric.serializeGroups(from, count).getFirst(),
-        others.serializeGroups(from, count));
+        numeric.serializeGroups(from, count).getFirst(), others.serializeGroups(from, count));
   }
 
   @Override

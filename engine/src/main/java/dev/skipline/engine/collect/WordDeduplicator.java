@@ -48,7 +48,9 @@ final class WordDeduplicator {
     return end;
   }
 
-  /** Copies the distinct rows of {@code words[from..to)} to another array, and returns their end. */
+  /**
+   * Copies the distinct rows of {@code words[from..to)} to another array, and returns their end.
+   */
   int copyDistinct(long[] words, int from, int to, int width, long[] target, int targetOffset) {
     int count = findDistinct(words, from, to, width);
     for (int i = 0; i < count; i++) {

@@ -1,19 +1,19 @@
 package dev.skipline.engine.collect;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The strings of each group in {@link FormatSets} for each {@link WordCodec} format.
- * Their serialized form is any sequence of {@link TextEntries} and {@link WordSection}s.
+ * The strings of each group in {@link FormatSets} for each {@link WordCodec} format. Their
+ * serialized form is any sequence of {@link TextEntries} and {@link WordSection}s.
  */
 final class WordSets {
   private static final int BYTES_PER_FORMAT = 256;

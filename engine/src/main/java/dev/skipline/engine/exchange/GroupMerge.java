@@ -1,6 +1,5 @@
 package dev.skipline.engine.exchange;
 
-import java.util.Deque;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.vector.Batch;
@@ -10,6 +9,7 @@ import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,10 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.engine.aggregate.StateType;
-import java.util.stream.IntStream;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.group.GroupCounts;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
@@ -14,6 +13,7 @@ import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.part.FileId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,10 +2,6 @@ package dev.skipline.engine.collect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Locale;
-import java.util.UUID;
-import java.util.HexFormat;
-import java.util.SplittableRandom;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
@@ -19,9 +15,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -142,7 +142,11 @@ class GroupValuesTest {
         shares.set(
             state,
             SetSplitter.splitSets(
-                    (TextVector) states.get(state), state, partitions.size(), keyHashes, usesStripes)
+                    (TextVector) states.get(state),
+                    state,
+                    partitions.size(),
+                    keyHashes,
+                    usesStripes)
                 .get(partition));
       }
       partitions.get(partition).addSerialized(ALL_GROUPS, shares);
@@ -343,7 +347,8 @@ class GroupValuesTest {
                 .doubles(values.size())
                 .mapToInt(fraction -> (int) (groupCount * Math.pow(fraction, 3)))
                 .toArray();
-        GroupValues target = random.nextBoolean() ? sets : createSets(type, TestRows.createBudget());
+        GroupValues target =
+            random.nextBoolean() ? sets : createSets(type, TestRows.createBudget());
         target.ensureCapacity(groupCount);
         target.addValues(groupIds, VectorBuilder.buildVector(type, values));
         if (target != sets) {

@@ -2,19 +2,19 @@ package dev.skipline.engine.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Arrays;
-import dev.skipline.engine.aggregate.PartialSizes;
-import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.aggregate.PartialSizes;
+import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.spill.SpillSpace;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 
 /** Merges partial aggregates as the tasks behind an exchange do. */
@@ -67,6 +67,8 @@ public final class TestMerges {
         }
       }
     }
-    return merge.valueBucketCount() > 0 ? PartialPartitioner.addCounts(merge.groups(), results, budget) : results;
+    return merge.valueBucketCount() > 0
+        ? PartialPartitioner.addCounts(merge.groups(), results, budget)
+        : results;
   }
 }

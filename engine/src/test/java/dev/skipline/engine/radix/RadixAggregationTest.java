@@ -7,7 +7,6 @@ import static dev.skipline.engine.TestExpressions.createDistinct;
 import static dev.skipline.engine.TestRows.pickElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.engine.aggregate.ValueShares;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -25,6 +24,7 @@ import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.TestMerges;
 import dev.skipline.engine.partition.PackedRows;
@@ -90,7 +90,9 @@ class RadixAggregationTest {
       }
       if (ValueShares.canSplit(groups)) {
         assertSameResults(
-            groups, TestMerges.mergeByShare(groups, partials, 900, TestRows.createBudget()), batches);
+            groups,
+            TestMerges.mergeByShare(groups, partials, 900, TestRows.createBudget()),
+            batches);
       }
       assertSameResults(groups, readFinalGroups(groups, batches), batches);
       if (seed % 2 == 0) {

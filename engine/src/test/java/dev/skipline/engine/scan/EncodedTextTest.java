@@ -6,7 +6,6 @@ import static dev.skipline.engine.TestExpressions.createDistinct;
 import static dev.skipline.engine.TestRows.pickElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.join.KeyLookup;
@@ -36,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans of each text encoding must agree with the evaluation of the original strings. */
 class EncodedTextTest extends ScanFixture {
@@ -125,7 +125,9 @@ class EncodedTextTest extends ScanFixture {
     checkTextAggregates(TEXT, Expression.TRUE);
   }
 
-  /** Chunks of one shape are read as words, and the others, which repeat their values, as strings. */
+  /**
+   * Chunks of one shape are read as words, and the others, which repeat their values, as strings.
+   */
   @ParameterizedTest
   @ValueSource(ints = {8, 11, 16, 20, 32, 36, 40, 64})
   void hexadecimalIdentifiersAreEqualInAllEncodings(int length) throws IOException {

@@ -2,10 +2,6 @@ package dev.skipline.engine.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.engine.plan.ChunkClaims;
-import dev.skipline.core.task.WorkloadGroup;
-import dev.skipline.core.task.ResourceAccount;
-import dev.skipline.engine.aggregate.ValueShares;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multisets;
 import dev.skipline.core.expression.Expression;
@@ -13,12 +9,16 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.task.ResourceAccount;
+import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.engine.exchange.TestMerges;
+import dev.skipline.engine.plan.ChunkClaims;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;

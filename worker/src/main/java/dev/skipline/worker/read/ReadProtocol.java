@@ -1,6 +1,5 @@
 package dev.skipline.worker.read;
 
-import dev.skipline.engine.aggregate.PartialSizes;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -8,6 +7,7 @@ import dev.skipline.core.join.SharedArrays;
 import dev.skipline.core.task.Overload;
 import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.vector.VectorList;
+import dev.skipline.engine.aggregate.PartialSizes;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;

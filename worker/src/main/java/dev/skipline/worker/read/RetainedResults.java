@@ -2,7 +2,6 @@ package dev.skipline.worker.read;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skipline.engine.aggregate.PartialSizes;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -10,6 +9,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.aggregate.PartialSizes;
 import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.OutputSpace;
 import dev.skipline.engine.exchange.PageRange;
