@@ -36,9 +36,7 @@ class DistinctCountDifferentialTest extends DifferentialTestBase {
           "cluster_by = 'id'");
       session.executeOnPostgres("SELECT setseed(" + new RandomSource(SEED, 0).drawDouble() + ")");
       for (int load = 0; load < 3; load++) {
-        session.loadQueryResult(
-            "visitors",
-            createRowsQuery(load));
+        session.loadQueryResult("visitors", createRowsQuery(load));
       }
       session.executeOnBoth("DELETE FROM visitors WHERE key % 97 = 3");
       session.executeOnSkipline("DELETE FROM visitors WHERE id BETWEEN 500 AND 900 WITH PURGE");
@@ -54,15 +52,16 @@ class DistinctCountDifferentialTest extends DifferentialTestBase {
   /** The values of {@code address} take 200 bytes, so that few rows exceed a broker's limit. */
   private static String createRowsQuery(int load) {
     return """
-      SELECT id, CASE WHEN id %% 7 > 0 THEN 'zone ' || id %% 7 / 3 END,
-        CASE WHEN id %% 3 = 0 THEN 0 ELSE hashint8(id) %% 3000 END, key,
-        '+49' || lpad((key * 7919)::text, 11, '0'),
-        CASE WHEN id %% 5 > 0 THEN left(md5(key::text), 16) END,
-        CASE WHEN key %% %d = 0 THEN upper(md5(key::text)::uuid::text) ELSE md5(key::text)::uuid::text END,
-        CASE key %% 50 WHEN 0 THEN key::text WHEN 1 THEN left(md5(key::text), (key %% 33)::int)
-          ELSE repeat('é', (90 + key %% 20)::int) || key END
-      FROM (SELECT id, floor(random() * 900000)::bigint AS key FROM generate_series(%d::bigint, %d) id) ids
-      """.formatted(load == 0 ? 9 : 1_000_000, load * 130_000 + 1, (load + 1) * 130_000);
+    SELECT id, CASE WHEN id %% 7 > 0 THEN 'zone ' || id %% 7 / 3 END,
+      CASE WHEN id %% 3 = 0 THEN 0 ELSE hashint8(id) %% 3000 END, key,
+      '+49' || lpad((key * 7919)::text, 11, '0'),
+      CASE WHEN id %% 5 > 0 THEN left(md5(key::text), 16) END,
+      CASE WHEN key %% %d = 0 THEN upper(md5(key::text)::uuid::text) ELSE md5(key::text)::uuid::text END,
+      CASE key %% 50 WHEN 0 THEN key::text WHEN 1 THEN left(md5(key::text), (key %% 33)::int)
+        ELSE repeat('é', (90 + key %% 20)::int) || key END
+    FROM (SELECT id, floor(random() * 900000)::bigint AS key FROM generate_series(%d::bigint, %d) id) ids
+    """
+        .formatted(load == 0 ? 9 : 1_000_000, load * 130_000 + 1, (load + 1) * 130_000);
   }
 
   private static void assertMergedOnNodes(DifferentialSession session, String sql)
