@@ -16,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +60,11 @@ final class PendingChanges {
    * @param isRepeated whether an earlier attempt of the transaction has committed it
    */
   private record StagedLoad(
-      long tableId, LoadSettings settings, int inputCount, boolean isRepeated) {}
+      long tableId,
+      LoadSettings settings,
+      int inputCount,
+      boolean isRepeated,
+      boolean isRetriedInsert) {}
 
   private record Definition(Consumer<QueryContext> action, long loadVersion) {}
 
@@ -158,7 +164,8 @@ final class PendingChanges {
                   pending.table.id(),
                   pending.settings,
                   pending.inputCount,
-                  database.getStagedCount() == stagedCount));
+                  database.getStagedCount() == stagedCount,
+                  pending.load.isRetriedInsert()));
           loadsByTable.remove(pending.table.id());
           pending.load.close();
         }
@@ -241,6 +248,16 @@ final class PendingChanges {
             load.settings.loadId());
       }
     }
+  }
+
+  /** After the commit, returns the IDs of the tables whose inserted rows were a retry. */
+  Set<Long> collectRetriedTableIds() {
+    return Stream.concat(
+            stagedLoads.stream().filter(StagedLoad::isRetriedInsert).map(StagedLoad::tableId),
+            loadsByTable.values().stream()
+                .filter(pending -> pending.load.isRetriedInsert())
+                .map(pending -> pending.table.id()))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the number of COPY and INSERT statements that have joined a load. */

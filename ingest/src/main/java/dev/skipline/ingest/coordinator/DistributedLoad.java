@@ -1,6 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.catalog.UpgradeRules;
 import dev.skipline.catalog.state.Commit;
@@ -31,8 +32,10 @@ import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
 import dev.skipline.planner.database.CopyLoad;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
 import dev.skipline.worker.read.HeldRows;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,7 +46,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +70,7 @@ final class DistributedLoad implements CopyLoad {
   private final RemovalTargets replacedLoads;
   private final Shuffle shuffle;
   private final SplitUploader uploader;
-  private final LoadInputs inputs = new LoadInputs();
+  private final LoadInputs inputs = new LoadInputs(this::hasLegacyEntries);
   private final Map<Long, NodeAddress> brokersByWriteId = new HashMap<>();
 
   /** The users of this transaction, and of the others whose runs it has received. */
@@ -93,7 +95,9 @@ final class DistributedLoad implements CopyLoad {
   /** Whether every node that has read rows of another transaction has counted the blank ones. */
   private boolean membersCountBlankRows = true;
 
-  private final Set<Long> sourceTableIds = new TreeSet<>();
+  private final Map<Long, Set<Long>> sourceLoadNumbers = new TreeMap<>();
+  private @Nullable String queryDigest;
+  private boolean isRetry;
   private boolean hasInsertedRows;
   private boolean hasHeldRows;
   private int lastListedColumnId;
@@ -175,8 +179,22 @@ final class DistributedLoad implements CopyLoad {
     inputs.addInsertedRows(rows);
   }
 
-  void addSourceTables(Set<Long> tableIds) {
-    sourceTableIds.addAll(tableIds);
+  /** See {@link TableLoad#addQuery}. */
+  void addQuery(List<Table> tables, String text) {
+    for (Table table : tables) {
+      Set<Long> loadNumbers =
+          sourceLoadNumbers.computeIfAbsent(table.schema().id(), _ -> new HashSet<>());
+      table
+          .getParts(Projection.BASE_ID)
+          .streamParts()
+          .forEach(part -> loadNumbers.addAll(part.loadNumbers()));
+    }
+    queryDigest = DigestingStream.hashStrings(List.of(requireNonNullElse(queryDigest, ""), text));
+  }
+
+  /** Returns whether the commit has found the same content under this load's ID. */
+  boolean isRetry() {
+    return isRetry;
   }
 
   /** Returns the latest load with this one's ID, as of the cached state. */
@@ -184,6 +202,14 @@ final class DistributedLoad implements CopyLoad {
     return requestedLoadId == null
         ? null
         : coordinator.catalog.getCachedState().getLoads(job.getSchema().id()).get(requestedLoadId);
+  }
+
+  /** Returns whether the table, or one that it may be a copy of, has entries of release 0.2.0. */
+  private boolean hasLegacyEntries() {
+    return coordinator.catalog.getCachedState().getLoads(job.getSchema().id()).values().stream()
+        .map(LoadRecord::files)
+        .anyMatch(
+            files -> files != null && (files.coverage() == null || files.sourceTableIds() != null));
   }
 
   private long appendInput(
@@ -470,6 +496,7 @@ final class DistributedLoad implements CopyLoad {
           coordinator.catalog.getCachedState().getTable(job.getSchema().id()),
           original);
       exchange.reportRepetition(listMemberWriteIds(), original.loadVersion());
+      isRetry = true;
       return _ -> original.loadVersion();
     }
     LoadTopology.Position shard = topology.shard();
@@ -516,6 +543,7 @@ final class DistributedLoad implements CopyLoad {
             job.getSchema().lastColumnId(),
             contentDigests,
             listMemberWriteIds());
+    isRetry = original != null && load.matchesDigest(original.digest());
     LoadContent content =
         new LoadContent(
             files,
@@ -524,7 +552,8 @@ final class DistributedLoad implements CopyLoad {
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
             hasInsertedRows,
             lastListedColumnId,
-            List.copyOf(sourceTableIds));
+            sourceLoadNumbers,
+            queryDigest);
     DuplicateCheck duplicates =
         new DuplicateCheck(
             duplicatePolicy,
@@ -559,8 +588,9 @@ final class DistributedLoad implements CopyLoad {
             load.withOrigin(describeOrigin(parts, context)),
             parts,
             replacedLoads,
+            content,
             duplicates,
-            new RevivalCheck(content),
+            new RevivalCheck(content, requestedLoadId != null),
             overwrite);
   }
 
