@@ -2,9 +2,9 @@ package dev.skipline.engine.collect;
 
 import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Longs ordered by hash partition, and a cursor over those partitions. Runs are written once, and
@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class LongRun {
-  private static final int PARTITION_BITS = 9;
+  static final int PARTITION_BITS = 9;
   static final int PARTITION_COUNT = 1 << PARTITION_BITS;
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int BOUNDS_BYTES = 2 * Long.BYTES;
   private static final int PREFIX_BYTES = LongSection.HEADER_BYTES + BOUNDS_BYTES;
 
@@ -91,7 +92,12 @@ final class LongRun {
   }
 
   static int selectPartition(long value) {
-    return (int) ((value * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - PARTITION_BITS));
+    return (int) ((value * MULTIPLIER) >>> (Long.SIZE - PARTITION_BITS));
+  }
+
+  /** Returns the {@code bitCount} bits of the hash that follow those of the partition. */
+  static int selectPiece(long value, int bitCount) {
+    return (int) ((value * (MULTIPLIER << PARTITION_BITS)) >>> -bitCount);
   }
 
   private static int[] countPartitions(long[] values, int count) {
@@ -157,19 +163,20 @@ final class LongRun {
   }
 
   /**
-   * Reads the partitions below {@code endPartition} into a new run; null if they have no values.
+   * Reads the partitions below {@code endPartition}, and appends them as a run if they have values.
    */
-  @Nullable ByteRange copyPartitions(int endPartition) {
+  void appendPartitions(int endPartition, ByteArrayList target) {
     int start = offset;
     while ((int) header < endPartition) {
       skipPartition();
     }
-    if (offset == start) {
-      return null;
+    if (offset > start) {
+      ByteRange frame = finishRun(allocateRun(0, min, max), endPartition);
+      LongSection.RUN.wrapBytes(frame.bytes(), frame.getLength() + offset - start);
+      target.addElements(target.size(), frame.bytes(), 0, PREFIX_BYTES);
+      target.addElements(target.size(), section.bytes(), start, offset - start);
+      target.addElements(target.size(), frame.bytes(), PREFIX_BYTES, Long.BYTES);
     }
-    ByteRange run = allocateRun(offset - start, min, max);
-    System.arraycopy(section.bytes(), start, run.bytes(), PREFIX_BYTES, offset - start);
-    return finishRun(run, endPartition);
   }
 
   int getNextPartition() {

@@ -9,12 +9,16 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.task.ResourceAccount;
+import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.engine.exchange.TestMerges;
+import dev.skipline.engine.plan.ChunkClaims;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -102,7 +106,14 @@ abstract class ScanFixture {
   }
 
   static ScanOptions createOptions(boolean pruning) {
-    return new ScanOptions(pruning, Long.MAX_VALUE, TestRows.createBudget());
+    return new ScanOptions(
+        pruning,
+        Long.MAX_VALUE,
+        TestRows.createBudget(),
+        new ResourceAccount(WorkloadGroup.DEFAULT),
+        false,
+        pruning ? ValueShares.FEATURE_LEVEL : 0,
+        ChunkClaims.ALL);
   }
 
   ScanResult scanAll(Expression predicate, ScanOutput output, boolean pruning) {
@@ -116,6 +127,11 @@ abstract class ScanFixture {
   }
 
   static List<List<Object>> mergeGroups(ScanOutput.Groups output, ScanResult result) {
+    if (ValueShares.canSplit(output) && result.statistics().rowsRead() % 3 != 0) {
+      return TestRows.listRows(
+          TestMerges.mergeByShare(
+              output, result.partials().getFirst(), 40, TestRows.createBudget()));
+    }
     boolean byValue = PartialPartitioner.canSplitByStripe(output) && output.keys().size() != 1;
     return TestRows.listRows(
         TestMerges.mergeByBucket(

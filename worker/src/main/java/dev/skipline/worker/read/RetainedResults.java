@@ -9,6 +9,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.aggregate.PartialSizes;
 import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.OutputSpace;
 import dev.skipline.engine.exchange.PageRange;
@@ -105,7 +106,8 @@ final class RetainedResults {
         result.statistics(),
         null,
         0,
-        PartialPartitioner.hasDenseSets(output, partials));
+        PartialPartitioner.hasDenseSets(output, partials),
+        PartialSizes.measurePartials(output, partials));
   }
 
   /**
@@ -140,7 +142,8 @@ final class RetainedResults {
           statistics,
           output.getBucketBytes(),
           output.getSpilledBytes(),
-          false);
+          false,
+          null);
     } finally {
       if (!isRetained) {
         entry.close();
@@ -283,9 +286,10 @@ final class RetainedResults {
     Deque<Batch> partials = new ArrayDeque<>();
     requireNonNull(entry.result).partials().forEach(partials::addAll);
     entry.result = null;
-    for (Batch partial = partials.pollFirst(); partial != null; partial = partials.pollFirst()) {
-      List<Batch> packed = merge.packPartial(partial);
-      entry.task.getMemory().releaseBytes(partial.estimateBytes());
+    while (!partials.isEmpty()) {
+      List<Batch> next = merge.takeNextPartials(partials);
+      List<Batch> packed = merge.packPartials(next);
+      entry.task.getMemory().releaseBytes(Batch.sumBytes(next));
       packed.forEach(output::addPacked);
     }
   }
