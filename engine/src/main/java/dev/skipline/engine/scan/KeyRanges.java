@@ -107,13 +107,11 @@ final class KeyRanges {
   /** Returns the bounds of the keys that the chunks can have in {@code range}. */
   LongBounds findKeyBounds(int range) {
     List<Chunk> chunks = listChunks(range);
-    return new LongBounds(
-        Math.max(
-            getMinKey(range),
-            chunks.stream().mapToLong(Chunk::minKey).min().orElse(Long.MIN_VALUE)),
-        Math.min(
-            getMaxKey(range),
-            chunks.stream().mapToLong(Chunk::maxKey).max().orElse(Long.MAX_VALUE)));
+    long minKey = chunks.stream().mapToLong(Chunk::minKey).min().orElse(Long.MIN_VALUE);
+    long maxKey = chunks.stream().mapToLong(Chunk::maxKey).max().orElse(Long.MAX_VALUE);
+    minKey = Math.max(minKey, getMinKey(range));
+    maxKey = Math.min(maxKey, getMaxKey(range));
+    return new LongBounds(minKey, maxKey);
   }
 
   List<Chunk> listChunks(int range) {
