@@ -118,7 +118,7 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
     session.executeInEveryMode("SET skipline.distribution = always");
     String inner =
         """
-        SELECT plan, %s AS key, count(*) AS n, sum(seconds::bigint) AS total, avg(seconds) AS mean,
+        SELECT plan, $k AS key, count(*) AS n, sum(seconds::bigint) AS total, avg(seconds) AS mean,
           sum(seconds * 300000000000000000) AS huge, max(at) - min(at) AS span,
           count(*) FILTER (WHERE seconds > 27) AS rare, min(seconds) FILTER (WHERE seconds > 27) AS low,
           sum(100 / seconds) FILTER (WHERE seconds <> 0) AS ratio, count(*) FILTER (WHERE seconds > 99) AS absent
@@ -130,7 +130,7 @@ class KeyedGroupingDifferentialTest extends DifferentialTestBase {
               "SELECT plan, max(total), min(total), max(span), min(span), max(mean), sum(huge), sum(rare), sum(low), sum(ratio), max(absent) FROM (%s) AS g GROUP BY 1",
               "SELECT rare, max(plan), count(DISTINCT total), percentile_disc(0.3) WITHIN GROUP (ORDER BY key), md5(string_agg(plan, '' ORDER BY key, plan)) FROM (%s) AS g WHERE n + rare > 1 GROUP BY 1",
               "SELECT key, count(*), sum(total), max(plan) FROM (%s) AS g GROUP BY 1 HAVING sum(rare) > 4")) {
-        String sql = outer.formatted(inner.formatted(key));
+        String sql = outer.formatted(inner.replace("$k", key));
         session.compareOutcomes(sql, Mode.UNCACHED);
         assertThat(session.listProjections(sql)).as(sql).hasSize(key.equals("account") ? 1 : 0);
       }
