@@ -51,7 +51,7 @@ interface Accumulator {
   Vector buildResults(AggregateCall call, int from, int count);
 
   /** Lets {@link #buildStates} use the forms of protocol 6, which rollups do not store. */
-  default void allowWordSections() {}
+  default void allowCompactSections() {}
 
   /** Whether {@link #buildRowStates} is implemented. */
   default boolean hasRowStates() {

@@ -64,7 +64,7 @@ public final class Aggregator implements AutoCloseable {
 
   private long scratchBytes;
 
-  private boolean allowsWordSections;
+  private boolean allowsCompactSections;
 
   /** Creates an aggregator for {@code output}, a {@code Groups} or {@code MergedGroups}. */
   public static Aggregator create(ScanOutput output, MemoryBudget budget) {
@@ -401,15 +401,15 @@ public final class Aggregator implements AutoCloseable {
   /** Returns the state columns of one input for the groups {@code [from, from + count)}. */
   public List<Vector> buildStates(int input, int from, int count) {
     Accumulator accumulator = states.get(input).accumulator;
-    if (allowsWordSections) {
-      accumulator.allowWordSections();
+    if (allowsCompactSections) {
+      accumulator.allowCompactSections();
     }
     return accumulator.buildStates(from, count);
   }
 
   /** Lets partial batches have the forms of {@code featureLevel}. A rollup must not store them. */
   public Aggregator setFeatureLevel(int featureLevel) {
-    allowsWordSections = featureLevel >= ValueShares.FEATURE_LEVEL;
+    allowsCompactSections = featureLevel >= ValueShares.FEATURE_LEVEL;
     return this;
   }
 

@@ -65,8 +65,8 @@ final class ValueCollector implements Accumulator {
   }
 
   @Override
-  public void allowWordSections() {
-    lists.allowWordSections();
+  public void allowCompactSections() {
+    lists.allowCompactSections();
   }
 
   @Override

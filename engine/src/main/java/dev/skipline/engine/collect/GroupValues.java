@@ -23,8 +23,8 @@ public sealed interface GroupValues permits ValueLists, LongSets, TextSets {
     return false;
   }
 
-  /** Lets serialized sets of strings have {@link WordSection}s, which need protocol 6. */
-  default void allowWordSections() {}
+  /** Lets serialized sets have the sections of protocol 6: {@link WordSection} and {@link LongOffsets}. */
+  default void allowCompactSections() {}
 
   /** Adds the rows that are not NULL. */
   void addValues(int[] groupIds, Vector values);

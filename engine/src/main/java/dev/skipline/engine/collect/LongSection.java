@@ -17,7 +17,9 @@ enum LongSection {
   /** A {@link LongRun}. */
   RUN,
   /** {@link LongGaps}. */
-  GAPS;
+  GAPS,
+  /** {@link LongOffsets}, from protocol 6. Rollups never store them. */
+  OFFSETS;
 
   static final int BLOCK_VALUES = 512;
   static final int HEADER_BYTES = Long.BYTES;
@@ -75,14 +77,6 @@ enum LongSection {
         section.bytes(), section.start() + HEADER_BYTES + index * Long.BYTES, value);
   }
 
-  static ByteRange writeValues(long[] values, int count) {
-    ByteRange section = VALUES.allocate((long) count * Long.BYTES);
-    for (int i = 0; i < count; i++) {
-      putLong(section, i, values[i]);
-    }
-    return section;
-  }
-
   /**
    * Passes the values of any section but a RUN and their count, in parts that fit {@code block}.
    */
@@ -97,11 +91,11 @@ enum LongSection {
       }
       lister.flushValues();
     } else {
-      for (int from = 0; from < count; from += block.length) {
-        int blockCount = Math.min(block.length, count - from);
-        for (int i = 0; i < blockCount; i++) {
-          block[i] = getLong(section, from + i);
-        }
+      int valueCount = LongOffsets.countValues(section.bytes(), section.start(), section.end());
+      for (int from = 0; from < valueCount; from += block.length) {
+        int blockCount = Math.min(block.length, valueCount - from);
+        LongOffsets.readValues(
+            section.bytes(), section.start(), section.end(), from, blockCount, block);
         consumer.accept(block, blockCount);
       }
     }

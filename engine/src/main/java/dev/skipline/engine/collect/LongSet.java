@@ -291,7 +291,7 @@ final class LongSet {
   }
 
   /** Returns the {@link LongSection}s of this set. */
-  List<ByteRange> serialize(OffsetSorter sorter) {
+  List<ByteRange> serialize(OffsetSorter sorter, boolean allowsOffsets) {
     ByteRange gaps = findBounded() != null && moveToBounded(0) != null ? null : sortValues(sorter);
     if (gaps != null) {
       return List.of(gaps);
@@ -301,7 +301,7 @@ final class LongSet {
       return getOverflow().runs.serialize();
     }
     BoundedLongSet bounded = findBounded();
-    return bounded == null ? serializeValues(buffer, bufferSize) : List.of(bounded.serialize());
+    return bounded == null ? serializeValues(buffer, bufferSize, allowsOffsets) : List.of(bounded.serialize());
   }
 
   /**
@@ -322,13 +322,13 @@ final class LongSet {
     return sorter.writeGaps(values.elements(), values.size(), deduplicator.getBlock());
   }
 
-  static List<ByteRange> serializeValues(long[] values, int count) {
+  static List<ByteRange> serializeValues(long[] values, int count, boolean allowsOffsets) {
     if (count == 0) {
       return List.of();
     }
     return List.of(
         count < MIN_RUN_VALUES
-            ? LongSection.writeValues(values, count)
+            ? LongOffsets.writeSection(values, count, allowsOffsets)
             : LongRun.writeRun(values, count));
   }
 

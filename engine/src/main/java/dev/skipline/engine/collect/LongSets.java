@@ -6,7 +6,6 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +21,7 @@ final class LongSets implements GroupValues, SmallSets.LargeSets {
   private final SmallSets smallSets;
   private @Nullable LongSet[] sets = {};
   private final IntArrayList largeGroups = new IntArrayList();
+  private boolean allowsOffsets;
 
   LongSets(MemoryReservation memory) {
     this.memory = memory;
@@ -33,6 +33,11 @@ final class LongSets implements GroupValues, SmallSets.LargeSets {
   @Override
   public void ensureCapacity(int groupCount) {
     sets = memory.growArray(sets, groupCount);
+  }
+
+  @Override
+  public void allowCompactSections() {
+    allowsOffsets = true;
   }
 
   @Override
@@ -106,47 +111,60 @@ final class LongSets implements GroupValues, SmallSets.LargeSets {
     for (int row = 0; row < serialized.size(); row++) {
       for (int start = serialized.starts()[row], end; start < serialized.ends()[row]; start = end) {
         end = start + LongSection.readLength(bytes, start);
-        if (LongSection.readKind(bytes, start) != LongSection.VALUES
-            || end - start > SmallSets.MAX_ROWS * Long.BYTES) {
-          getSet(groupIds[row]).addSection(new ByteRange(bytes, start, end));
-          continue;
-        }
-        for (int offset = start + LongSection.HEADER_BYTES; offset < end; offset += Long.BYTES) {
-          addValue(groupIds[row], LittleEndian.getLong(bytes, offset));
-        }
+        addSection(groupIds[row], bytes, start, end);
       }
+    }
+  }
+
+  private void addSection(int group, byte[] bytes, int start, int end) {
+    LongSection kind = LongSection.readKind(bytes, start);
+    int count =
+        kind == LongSection.VALUES || kind == LongSection.OFFSETS
+            ? LongOffsets.countValues(bytes, start, end)
+            : Integer.MAX_VALUE;
+    if (count >= SmallSets.MAX_ROWS) {
+      getSet(group).addSection(new ByteRange(bytes, start, end));
+      return;
+    }
+    long[] values = deduplicator.getBlock();
+    LongOffsets.readValues(bytes, start, end, 0, count, values);
+    for (int i = 0; i < count; i++) {
+      addValue(group, values[i]);
     }
   }
 
   @Override
   public List<Vector> serializeGroups(int from, int count) {
     smallSets.prepareRead();
+    long[] values = smallSets.getWords();
+    byte[] widths = new byte[count];
     TextVector serialized =
         ByteRange.concatenateRows(
             count,
-            row -> countSmallBytes(from + row),
+            row -> {
+              int start = smallSets.getStart(from + row);
+              int valueCount = smallSets.countWords(from + row);
+              widths[row] =
+                  (byte)
+                      (allowsOffsets
+                          ? LongOffsets.chooseWidth(values, start, start + valueCount)
+                          : Long.BYTES);
+              return LongOffsets.countBytes(valueCount, widths[row]);
+            },
             row -> {
               LongSet set = sets[from + row];
-              return set == null ? List.of() : set.serialize(sorter);
+              return set == null ? List.of() : set.serialize(sorter, allowsOffsets);
             },
             memory::addBytes);
     for (int row = 0; row < count; row++) {
-      writeSmallSet(from + row, serialized.bytes(), serialized.starts()[row]);
+      int start = smallSets.getStart(from + row);
+      int end = start + smallSets.countWords(from + row);
+      if (end > start) {
+        LongOffsets.writeSection(
+            values, start, end, widths[row], serialized.bytes(), serialized.starts()[row]);
+      }
     }
     return List.of(serialized);
-  }
-
-  private int countSmallBytes(int group) {
-    int valueCount = smallSets.countWords(group);
-    return valueCount == 0 ? 0 : LongSection.HEADER_BYTES + valueCount * Long.BYTES;
-  }
-
-  private void writeSmallSet(int group, byte[] target, int start) {
-    int byteCount = countSmallBytes(group);
-    if (byteCount > 0) {
-      LongSection.VALUES.writeHeader(target, start, byteCount);
-      smallSets.writeWords(group, target, start + LongSection.HEADER_BYTES);
-    }
   }
 
   @Override

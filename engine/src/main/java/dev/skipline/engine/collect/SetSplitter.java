@@ -21,6 +21,9 @@ public final class SetSplitter {
   /** A smaller share does not repay the header of {@link LongGaps}. */
   private static final int MIN_GAP_BYTES = 16;
 
+  /** A prime above every number of partitions. */
+  private static final int STRIPE_STRIDE = 7919;
+
   private final int partitionCount;
   private final long[] block = new long[LongSection.BLOCK_VALUES];
 
@@ -55,7 +58,7 @@ public final class SetSplitter {
    * @param keyHashes null to split numbers by hash. Otherwise they are split by stripe, which is
    *     faster for {@linkplain #countDenseBytes dense} sets, and the hash of each row's key spreads
    *     the stripes.
-   * @param usesWords whether strings are split by the hash of {@link WordCodec}, from protocol 6
+   * @param usesWords whether to use the hash of {@link WordCodec} and the other rules of protocol 6
    */
   public static List<TextVector> splitSets(
       TextVector sets,
@@ -141,7 +144,7 @@ public final class SetSplitter {
     }
     for (int partition = 0; partition < partitionCount; partition++) {
       LongArrayList values = pendingValues.get(partition);
-      for (ByteRange share : LongSet.serializeValues(values.elements(), values.size())) {
+      for (ByteRange share : LongSet.serializeValues(values.elements(), values.size(), usesWords)) {
         appendRange(partition, share);
       }
       values.clear();
@@ -189,7 +192,8 @@ public final class SetSplitter {
   }
 
   private int selectStripePartition(long stripe) {
-    return Math.floorMod(stripe + firstPartition, partitionCount);
+    // Adjacent shares go to one task, so a few adjacent stripes must not fill adjacent shares.
+    return Math.floorMod(stripe * (usesWords ? STRIPE_STRIDE : 1) + firstPartition, partitionCount);
   }
 
   /** Returns the end of the hash partitions of runs that belong to {@code partition}. */

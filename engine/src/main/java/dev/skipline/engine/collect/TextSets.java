@@ -36,7 +36,8 @@ final class TextSets implements GroupValues {
   }
 
   @Override
-  public void allowWordSections() {
+  public void allowCompactSections() {
+    numeric.allowCompactSections();
     others.allowSections();
   }
 

@@ -97,6 +97,11 @@ public final class RadixAggregation implements AutoCloseable {
     return inputs.listValues();
   }
 
+  /** Whether a row may have that of {@link #listValues} as {@code NumericText} packs it. */
+  public boolean acceptsNumericText(int valueIndex) {
+    return inputs.acceptsNumericText(valueIndex);
+  }
+
   public KeyWords getKeyWords() {
     return keyWords;
   }

@@ -1,5 +1,7 @@
 package dev.skipline.engine.radix;
 
+import dev.skipline.engine.aggregate.StateType;
+import dev.skipline.core.type.Representation;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
@@ -75,6 +77,18 @@ final class RowInputs {
   /** Returns the columns that follow the keys: the arguments and filters, each once. */
   List<Expression> listValues() {
     return List.copyOf(valueIndexes.keySet());
+  }
+
+  /** Whether value number {@code index} is a string that only sets take, which also take words. */
+  boolean acceptsNumericText(int index) {
+    Expression value = listValues().get(index);
+    Expression column = new Expression.ColumnReference(keys.size() + index, value.type());
+    return states.isEmpty()
+        && value.type().getRepresentation() == Representation.TEXT
+        && calls.stream()
+            .filter(call -> call.arguments().contains(column))
+            .map(StateType::of)
+            .allMatch(type -> type.kind() == StateType.Kind.DISTINCT_VALUES && !type.boxed());
   }
 
   /** Returns the aggregation of the columns, given the types in which the keys are stored. */

@@ -1,5 +1,9 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.collect.NumericText;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.LongVector;
+import java.util.BitSet;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.Aggregator;
@@ -18,12 +22,18 @@ final class ChunkScatterer {
   private final List<ChunkExpression> values;
   private final BlockSplitter splitter;
 
+  /** The indexes of the strings that are added as words. Each change of form costs new pages. */
+  private final BitSet packedValues = new BitSet();
+
   ChunkScatterer(RadixAggregation aggregation, ChunkReader reader) {
     this.aggregation = aggregation;
     this.reader = reader;
     buffer = aggregation.openBuffer();
     keys = new KeyHasher(aggregation.getKeys(), reader, aggregation.getKeyWords());
     values = ChunkExpression.compileAll(aggregation.listValues(), reader);
+    for (int index = 0; index < values.size(); index++) {
+      packedValues.set(index, aggregation.acceptsNumericText(index));
+    }
     splitter =
         BlockSplitter.forBufferedExpressions(
             Stream.concat(keys.listExpressions().stream(), values.stream()).toList());
@@ -45,9 +55,24 @@ final class ChunkScatterer {
   private void addBlock(RowBlock block) {
     long[] hashes = keys.hashRows(block);
     List<Vector> columns = new ArrayList<>(keys.getEncodedKeys());
-    values.forEach(value -> columns.add(value.readTransient(block)));
+    for (int index = 0; index < values.size(); index++) {
+      columns.add(
+          packedValues.get(index) ? readPacked(index, block) : values.get(index).readTransient(block));
+    }
     buffer.addRows(new Batch(block.getCount(), columns), hashes);
     buffer.compactIfGrown();
+  }
+
+  /** Returns strings, now and from then on, if one is not numeric. */
+  private Vector readPacked(int index, RowBlock block) {
+    LongVector packed = values.get(index).readNumericText(block);
+    if (packed != null) {
+      return packed;
+    }
+    TextVector text = (TextVector) values.get(index).readTransient(block);
+    long[] words = new long[text.size()];
+    packedValues.set(index, NumericText.packRows(text, words));
+    return packedValues.get(index) ? new LongVector(text.size(), words, text.nulls()) : text;
   }
 
   void finishRows() {

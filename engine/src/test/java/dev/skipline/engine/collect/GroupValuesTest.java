@@ -108,7 +108,7 @@ class GroupValuesTest {
       for (int node = random.nextInt(3); node < 3; node++) {
         GroupValues sets = createSets(type, TestRows.createBudget());
         if ((seed / 5 + node) % 3 > 0) {
-          sets.allowWordSections();
+          sets.allowCompactSections();
         }
         for (int batch = random.nextInt(2); batch < 2; batch++) {
           List<Object> values = generateValues(random, type, seed % 4 == 0 ? 20 : 17);
@@ -297,7 +297,7 @@ class GroupValuesTest {
     GroupValues merged = createSets(DataType.TEXT, TestRows.createBudget());
     for (int source = 0; source < 9; source++) {
       GroupValues sets = createSets(DataType.TEXT, TestRows.createBudget());
-      sets.allowWordSections();
+      sets.allowCompactSections();
       List<Object> part = values.subList(source, valueCount - 8 + source);
       sets.addValues(new int[part.size()], VectorBuilder.buildVector(DataType.TEXT, part));
       List<Vector> states = sets.serializeGroups(0, GROUP_COUNT);
@@ -353,7 +353,7 @@ class GroupValuesTest {
         target.addValues(groupIds, VectorBuilder.buildVector(type, values));
         if (target != sets) {
           if (random.nextBoolean()) {
-            target.allowWordSections();
+            target.allowCompactSections();
           }
           sets.addSerialized(allGroups, target.serializeGroups(0, groupCount));
         }

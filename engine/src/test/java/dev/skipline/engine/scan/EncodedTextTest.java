@@ -6,6 +6,8 @@ import static dev.skipline.engine.TestExpressions.createDistinct;
 import static dev.skipline.engine.TestRows.pickElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.join.KeyLookup;
@@ -155,6 +157,35 @@ class EncodedTextTest extends ScanFixture {
     }
     checkTextAggregates(TEXT, Expression.TRUE);
     checkTextAggregates(TEXT, generateSelection());
+  }
+
+  /** The rows are scattered with their strings as words, until one of them is not a number. */
+  @Test
+  void setsOfManyGroupsAreEqualInAllEncodings() throws IOException {
+    Map<Object, Set<String>> expected = new HashMap<>();
+    for (int chunk = 0; chunk < 6; chunk++) {
+      int rowCount = chunk < 3 ? 60_000 : CHUNK_ROWS;
+      List<String> texts = new ArrayList<>();
+      List<Long> keys = new ArrayList<>();
+      while (texts.size() < rowCount) {
+        String number = "+49" + drawString("01", chunk == 3 ? 3 : 12);
+        texts.add(random.nextInt(50) > 0 ? number : chunk == 4 ? "unknown" : null);
+        keys.add(random.nextInt(9) == 0 ? random.nextLong(40) : random.nextLong(1 << 20));
+        expected.computeIfAbsent(keys.getLast(), _ -> new HashSet<>()).add(texts.getLast());
+      }
+      List<Vector> columns = new ArrayList<>(createChunk(texts, false).columns());
+      columns.set(0, VectorBuilder.buildVector(NUMBER.type(), keys));
+      addSegment(List.of(new Batch(rowCount, columns)));
+    }
+    ScanOutput.Groups output =
+        new ScanOutput.Groups(List.of(NUMBER), List.of(createDistinct("count", TEXT)));
+    assertSameRows(
+        mergeGroups(output, scanRepeatedly(Expression.TRUE, output, true, 2)),
+        expected.entrySet().stream()
+            .map(group ->
+                List.of(group.getKey(), group.getValue().stream().filter(Objects::nonNull).count()))
+            .toList(),
+        "numbers by key");
   }
 
   private void checkGroups(Expression key, Expression predicate) {
