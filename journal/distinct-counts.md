@@ -29,7 +29,7 @@ At 5 GB/s a core, the limit of the stored bytes is 1 to 3.5 ns a row. Four cause
 
 | Decision | Alternative | Why |
 |---|---|---|
-| A string becomes a row of words in one of 224 formats. Its first word is replaced by a bijective hash of the row. | A stored hash beside the string | The hash takes no bytes, is computed once, and orders the runs, so they need no index. Rows with equal first words are still compared in full. |
+| A string becomes a row of words in one of about 220 formats. Its first word is replaced by a bijective hash of the row. | A stored hash beside the string | The hash takes no bytes, is computed once, and orders the runs, so they need no index. Rows with equal first words are still compared in full. |
 | | Send only hashes, and verify equal ones in a second scan | Every repeated value would need the second scan. Not built. |
 | Hexadecimal strings and UUIDs take four bits a digit, and come from the stored pattern by table lookups. | Decode the string and parse it | That is the fallback. It was 25% of the profile, against 16%. |
 | The new forms share the second state column with the old entries, and every reader takes both. | A third column | Rollups, caches and nodes of the earlier release keep their layout. Only a scan at feature level 6 starts to write the new forms, and a merge continues if it has read one. |
