@@ -118,3 +118,12 @@ Dense keys also index an array instead of a map; its own gain was not measured. 
 list is its translation to each chunk's codes, which is linear in the keys.
 
 Storage nodes now cache join tables: see [join-tables.md](join-tables.md).
+
+## A self-join by key and time
+
+A self-join of one day cost 8 times the CPU of the cheaper peer; that statement's text was not at hand. In one by subscriber within some minutes, the optimizer first grouped one side by subscriber and time, which merges almost no rows,
+and for large inputs exchanged those groups twice. Only integer keys counted as nearly unique. A stored timestamp beside a column of 10,000 values or more now does too.
+That [gained 1.5 times](either-column-lookups.md#measurements), so most of the gap remains.
+
+The profile of the rest is flat: probing 16% (the range search 10%), building 16%, packing 15%, unpacking 8%, and the scan 4%. On the busy development machine, 2.4 million rows a side cost about 1,600 CPU ms,
+against 600 for a join on the unique call ID. A join on two text columns is still grouped first. Their distinct counts are unknown, and the grouping prevents a huge result if they are few.

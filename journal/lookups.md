@@ -64,7 +64,7 @@ bytes with its time and tower. A random UUID would take over 20.
 
 | Shape | What was wrong | Now |
 |---|---|---|
-| Either party's number | Both indexes only narrowed the base layout. | If both cover the query, the second returns the rows that lack the first key. |
+| Either party's number | Both indexes only narrowed the base layout. | If both cover the query, the second returns the rows that lack the first key. Later, [one sufficed](either-column-lookups.md). |
 | The newest rows of a busy key | All 88,508 hits were fetched before the limit applied. | The probe takes the limit, and 16 more hits for ties. |
 | 100,000 text keys on an indexed column | The probe exceeded the hit limit, and the base scan then searched a domain of 200,000 bounds for each row: 9.7 s and 61 CPU s. | The base layout keeps the hash set, and a list that would read a quarter of the index skips the probe: 1.1 s and 4.3 CPU s. The same list on an expression, which no index serves, took 0.5 to 0.9 s. |
 | One very hot key | It all goes to three nodes. | The broker caches its rows. Caching partials per part was rejected: the edges of each sliding window would still go to those nodes. |

@@ -54,3 +54,11 @@ line client loads `ByteWords`'s package without the Vector API.
 
 Single runs, ns per row: NUMERIC grouping keys (160 to 280), unanchored regular expression functions (about
 300), `age` (100) and `div` (45). `min` and `max` of a NUMERIC box every value.
+
+## Limits in SIMD lanes
+
+In the profile of two averages of quotients, the scalar loop of `divideRows` took 43% and the sums 14%. That loop tested five limits per row, and a NULL divisor failed them, which is an unpredictable branch.
+The tests are now a vector pass. With 30% NULLs, the kernel alone went from 16, 22 and 20 ns a row to 13, 12 and 12, alternately on a busy machine. Without reused arrays, allocation hid the difference.
+
+The whole query [gained only 1.1 times](either-column-lookups.md#measurements). Before the change it cost 4.2 times the same average in doubles, which is how the peers divide, so **that gap remains**.
+PostgreSQL rounds each quotient at a scale of its own, so a sum cannot be divided once. A kernel for constant divisors, and sums without a branch for NULL, were not tried.
