@@ -86,6 +86,7 @@ class OptimisticReadTest {
     catalogLink.resumeDelivery();
   }
 
+  /** The erasure is last, since the reader's broker later reports it, which starts a backoff. */
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
@@ -95,7 +96,6 @@ class OptimisticReadTest {
           INSERT INTO @ VALUES (4);                        SELECT sum(n) FROM @;         7
           DELETE FROM @ WHERE n = 1;                       SELECT sum(n) FROM @;         2
           DELETE FROM @ WHERE n = 1;                       SELECT 4 / (n - 1) FROM @;    4
-          DELETE FROM @ WHERE n = 2 WITH PURGE;            SELECT n FROM @;              1
           TRUNCATE @;                                      SELECT count(*) FROM @;       0
           REVOKE SELECT ON @ FROM analyst;                 SELECT sum(n) FROM @;         42501
           DROP TABLE @;                                    SELECT sum(n) FROM @;         42P01
@@ -104,6 +104,7 @@ class OptimisticReadTest {
           ALTER TABLE @ RENAME COLUMN n TO m;              SELECT sum(n) FROM @;         42703
           ALTER TABLE @ ADD COLUMN m int;                  SELECT * FROM @ WHERE n = 1;  1|null
           CREATE OR REPLACE VIEW @_view AS SELECT 8 AS n;  SELECT n FROM @_view;         8
+          DELETE FROM @ WHERE n = 2 WITH PURGE;            SELECT n FROM @;              1
           """)
   void nextStatementSeesAcknowledgedChange(String change, String query, String expected)
       throws Exception {
