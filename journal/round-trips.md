@@ -47,7 +47,7 @@ Many commits in a row would make every short statement run twice, so a broker st
 
 The first design made a system table restart its statement, since it shows the whole state. A subquery's `set_config` could then have run twice. It now waits for the read and shows that read's state.
 
-`OptimisticReadTest` holds back one broker's catalog link while the other commits.
+`OptimisticReadTest` holds back one broker's catalog link while the other commits. With a validation that always succeeds, 11 of its 15 cases fail. In two others the old state raises an error, which restarts the query anyway, and the last two change nothing.
 
 ## Rollups beside the base layout
 
