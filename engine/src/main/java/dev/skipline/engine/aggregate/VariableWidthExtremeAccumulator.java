@@ -6,8 +6,13 @@ import dev.skipline.core.type.ByteWords;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.UnboxedDecimals;
+import dev.skipline.core.vector.UnboxedIntervals;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.Vectors;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The minimum or maximum of TEXT or OBJECT values. State: the value, or NULL. */
 final class VariableWidthExtremeAccumulator implements Accumulator {
@@ -37,10 +42,41 @@ final class VariableWidthExtremeAccumulator implements Accumulator {
       addTexts(groupIds, text, batch.rowCount());
       return;
     }
+    long[] keys = bounds.length <= batch.rowCount() ? findUnboxedKeys(values) : null;
+    if (keys != null) {
+      addExtremeRows(groupIds, values, keys, batch.rowCount());
+      return;
+    }
     for (int row = 0; row < batch.rowCount(); row++) {
       if (!values.isNull(row)) {
         addValue(groupIds[row], values, row);
       }
+    }
+  }
+
+  /** Returns longs in the order of {@code values}, or null if finding them would box a value. */
+  private static long @Nullable [] findUnboxedKeys(Vector values) {
+    UnboxedDecimals decimals = UnboxedDecimals.find(values);
+    UnboxedIntervals intervals = UnboxedIntervals.find(values);
+    return decimals != null
+        ? decimals.alignScales(values.size())
+        : intervals == null ? null : intervals.micros();
+  }
+
+  /** Boxes only the first extreme row of each group. */
+  private void addExtremeRows(int[] groupIds, Vector values, long[] keys, int rowCount) {
+    long inversion = sign >> 1;
+    int[] rowsByGroup = Vectors.repeatValue(-1, bounds.length);
+    for (int row = 0; row < rowCount; row++) {
+      int best = rowsByGroup[groupIds[row]];
+      if ((best < 0 || (keys[row] ^ inversion) > (keys[best] ^ inversion)) && !values.isNull(row)) {
+        rowsByGroup[groupIds[row]] = row;
+      }
+    }
+    int[] rows = Arrays.stream(rowsByGroup).filter(row -> row >= 0).toArray();
+    Vector selected = values.selectRows(rows, rows.length);
+    for (int index = 0; index < rows.length; index++) {
+      addValue(groupIds[rows[index]], selected, index);
     }
   }
 

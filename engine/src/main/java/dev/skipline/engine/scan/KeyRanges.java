@@ -4,6 +4,7 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.engine.vector.LongBounds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -101,6 +102,16 @@ final class KeyRanges {
 
   long getMaxKey(int range) {
     return range + 1 == startKeys.length ? Long.MAX_VALUE : startKeys[range + 1] - 1;
+  }
+
+  /** Returns the bounds of the keys that the chunks can have in {@code range}. */
+  LongBounds findKeyBounds(int range) {
+    List<Chunk> chunks = listChunks(range);
+    long minKey = chunks.stream().mapToLong(Chunk::minKey).min().orElse(Long.MIN_VALUE);
+    long maxKey = chunks.stream().mapToLong(Chunk::maxKey).max().orElse(Long.MAX_VALUE);
+    minKey = Math.max(minKey, getMinKey(range));
+    maxKey = Math.min(maxKey, getMaxKey(range));
+    return new LongBounds(minKey, maxKey);
   }
 
   List<Chunk> listChunks(int range) {

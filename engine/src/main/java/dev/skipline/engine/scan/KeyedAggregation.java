@@ -18,20 +18,20 @@ import dev.skipline.engine.aggregate.GroupFilter;
 import dev.skipline.engine.aggregate.KeyedScan;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.DiskWaitListener;
 import dev.skipline.storage.part.KeyHash;
 import dev.skipline.storage.segment.ReadPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -187,9 +187,13 @@ public final class KeyedAggregation implements AutoCloseable {
     }
   }
 
-  /** Returns one thread's share of the result. */
-  public BatchCursor openCursor() {
-    return new RangeCursor();
+  /**
+   * Returns one thread's share of the result.
+   *
+   * @param isTransient whether a batch need only be valid until the next read
+   */
+  public BatchCursor openCursor(boolean isTransient) {
+    return new RangeCursor(isTransient);
   }
 
   /** Makes every cursor end after its current range. */
@@ -214,14 +218,16 @@ public final class KeyedAggregation implements AutoCloseable {
     private final GroupFilter groupFilter = new GroupFilter(keyed.conjuncts());
     private final RowSelection selection = new RowSelection();
     private final IdentityHashMap<Filter, ChunkFilter> filters = new IdentityHashMap<>();
-    private final Deque<Batch> batches = new ArrayDeque<>();
+    private final boolean isTransient;
+
+    /** The unread groups of the last range. */
+    private BatchCursor results = BatchCursor.of(List.of());
+
     private boolean isClosed;
 
-    /** Null unless the key of the index is a group key, and the aggregates allow it. */
+    /** Null unless the key of the index is a group key. */
     private final @Nullable RunAggregator runs =
-        keyed.groups().keys().contains(keyed.key()) && RunAggregator.supportsInputs(aggregator)
-            ? new RunAggregator(aggregator, reader)
-            : null;
+        keyed.groups().keys().contains(keyed.key()) ? new RunAggregator(aggregator, reader) : null;
 
     /**
      * The partials of the ranges so far if the scan counts its key; null once they are returned.
@@ -231,46 +237,57 @@ public final class KeyedAggregation implements AutoCloseable {
             ? new Aggregator(KeyedScan.replaceSets(keyed.groups()), context.getMemory())
             : null;
 
+    RangeCursor(boolean isTransient) {
+      this.isTransient = isTransient;
+    }
+
     @Override
     public @Nullable Batch readBatch() {
-      while (batches.isEmpty()) {
+      return callBound(this::readResults).orElse(null);
+    }
+
+    private Optional<Batch> readResults() {
+      while (true) {
+        Batch batch = results.readBatch();
+        if (batch != null) {
+          return Optional.of(batch);
+        }
         int range = nextRange.getAndIncrement();
         if (range < ranges.getCount()) {
           progress.addSteps(1);
-          batches.addAll(callBound(() -> aggregateRange(range)));
+          results = aggregateRange(range);
         } else if (counts == null) {
-          return null;
+          return Optional.empty();
         } else {
           try (Aggregator finished = counts) {
             counts = null;
-            batches.addAll(callBound(finished::buildPartialBatches));
+            results = BatchCursor.of(finished.buildPartialBatches());
           }
         }
       }
-      return batches.removeFirst();
     }
 
-    private List<Batch> aggregateRange(int range) {
+    private BatchCursor aggregateRange(int range) {
       List<Batch> settledPartials = settled == null ? List.of() : readSettled(settled, range);
       aggregateChunks(scans, ranges, range);
-      settledPartials.forEach(aggregator::mergePartial);
+      settledPartials.forEach(aggregator::mergePartialWithScratch);
       for (Batch rows : inputByRange.set(range, List.of())) {
         aggregator.addInput(id -> rows.getColumn(findInputIndex(id)), rows.rowCount());
       }
       if (counts == null) {
-        return groupFilter.selectGroups(aggregator.buildFinalBatches());
+        return groupFilter.openMatches(aggregator, isTransient);
       }
       if (aggregator.getGroupCount() > 0) {
         counts.mergePartial(aggregator.buildCountedPartial());
       }
-      return List.of();
+      return BatchCursor.of(List.of());
     }
 
     private List<Batch> readSettled(SettledGroupsCache.Entry entry, int range) {
       List<Batch> partials = entry.findPartials(range);
       if (partials == null) {
         aggregateChunks(keyed.settledScans(), entry.ranges, range);
-        partials = aggregator.buildPartialBatches();
+        partials = aggregator.buildPartialBatches(Aggregator.TRANSIENT_BATCH_ROWS);
         entry.addPartials(range, partials);
       }
       return partials;
@@ -281,6 +298,12 @@ public final class KeyedAggregation implements AutoCloseable {
       aggregator.clearGroups();
       long minKey = source.getMinKey(range);
       long maxKey = source.getMaxKey(range);
+      if (runs != null) {
+        LongBounds bounds = source.findKeyBounds(range);
+        aggregator.expectSortedRows(
+            keyed.groups().keys().indexOf(keyed.key()), bounds.min(), bounds.max());
+        runs.clearDictionaries();
+      }
       Map<Integer, List<KeyRanges.Chunk>> chunksByScan =
           source.listChunks(range).stream()
               .collect(
@@ -288,9 +311,6 @@ public final class KeyedAggregation implements AutoCloseable {
                       KeyRanges.Chunk::scanIndex, TreeMap::new, Collectors.toList()));
       ChunkAggregator chunkAggregator =
           runs == null ? new ChunkAggregator(aggregator, reader) : null;
-      if (runs != null) {
-        runs.clearDictionaries();
-      }
       ChunkFilter keyFilter =
           new ChunkFilter(
               new Filter.InDomain(keyed.key(), LongDomain.ofRange(minKey, maxKey)), reader);
