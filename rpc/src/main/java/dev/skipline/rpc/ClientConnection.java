@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -239,7 +240,10 @@ final class ClientConnection extends FrameHandler {
         endedCallIds.add(callId);
       }
     });
-    endedCallIds.forEach(this::endCall);
+    if (!endedCallIds.isEmpty()) {
+      writer.dropFrames(Set.copyOf(endedCallIds));
+      endedCallIds.forEach(this::endCall);
+    }
     if (pingSent) {
       long silence = now - silentSinceNanos;
       silenceNanos = silence;
@@ -278,7 +282,6 @@ final class ClientConnection extends FrameHandler {
     if (call.usageListener() != null) {
       canceledUsageListeners.put(callId, call.usageListener());
     }
-    var _ = writer.dropFrames(callId);
     writer.addFrame(Frame.createEmpty(Frame.CANCEL, callId));
   }
 

@@ -8,6 +8,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.task.Overload;
+import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.TaskUsage;
 import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.planner.database.QueryContext;
@@ -109,6 +110,18 @@ class AdmissionTest {
   }
 
   @Test
+  void narrowStatementIsRefusedOnlyByItsOwnProgress() {
+    load = OVERLOADED;
+    QueryContext narrow = createContext(0);
+    narrow.recordScannedDays(1);
+    var _ = admission.acquirePermit(narrow, LONG_SCAN);
+    assertThat(new CpuScheduler(4).isLongRequest(new ResourceAccount(narrow.createTaskContext())))
+        .isFalse();
+    reportUsage(narrow, SECOND, 9 * SECOND, 0);
+    assertRefused(narrow::checkCancellation);
+  }
+
+  @Test
   void arrivalOfUnknownSizeIsRefusedByItsFirstPrediction() {
     load = OVERLOADED;
     QueryContext large = startStatement(UNKNOWN_SCAN);
@@ -152,6 +165,25 @@ class AdmissionTest {
     admission.acquirePermit(createContext(60_000), LONG_SCAN).close();
     load = IDLE;
     admission.acquirePermit(createContext(500), LONG_SCAN).close();
+  }
+
+  @Test
+  void runningStatementThatCannotMeetItsTimeoutIsStoppedOnlyWhileOthersWait() {
+    QueryContext late = createContext(600_000);
+    QueryContext punctual = createContext(600_000);
+    QueryContext overestimated = createContext(600_000);
+    var _ = admission.acquirePermit(late, UNKNOWN_SCAN);
+    var _ = admission.acquirePermit(punctual, UNKNOWN_SCAN);
+    var _ = admission.acquirePermit(overestimated, new WorkCost(100_000 * SECOND, 0, 0, 0));
+    reportUsage(late, 2000 * SECOND, 3000 * SECOND, 0);
+    late.checkCancellation();
+
+    load = OVERLOADED;
+    reportUsage(late, 0, 0, 0);
+    reportUsage(punctual, 2000 * SECOND, 1000 * SECOND, 0);
+    reportUsage(overestimated, SECOND, SECOND, 0);
+    assertRefused(late::checkCancellation);
+    List.of(punctual, overestimated).forEach(QueryContext::checkCancellation);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hash aggregation on one thread. Aggregates with the same input and state type, such as {@code
@@ -63,6 +65,8 @@ public final class Aggregator implements AutoCloseable {
   private long batchBytes;
 
   private long scratchBytes;
+
+  private boolean allowsWordSections;
 
   /** Creates an aggregator for {@code output}, a {@code Groups} or {@code MergedGroups}. */
   public static Aggregator create(ScanOutput output, MemoryBudget budget) {
@@ -148,6 +152,21 @@ public final class Aggregator implements AutoCloseable {
           matchingGroupIds,
           evaluateAll(input.values(), id -> columns.apply(id).selectRows(rows, matchCount), count));
     }
+  }
+
+  /** Like {@link #addInput}, for a caller that has no {@link ScratchArrays} of its own. */
+  public void addInputWithScratch(IntFunction<Vector> columns, int rowCount) {
+    if (rowCount > TRANSIENT_BATCH_ROWS) {
+      // Its arrays would not stay in the CPU cache, but would stay charged.
+      addInput(columns, rowCount);
+    } else {
+      runWithScratch(() -> addInput(columns, rowCount));
+    }
+  }
+
+  /** The same for {@link #mergePartial} of a batch that is not packed. */
+  public void mergePartialWithScratch(Batch partial) {
+    runWithScratch(() -> mergePartial(partial));
   }
 
   /** Whether {@link #buildRowPartials} can be called. */
@@ -261,6 +280,11 @@ public final class Aggregator implements AutoCloseable {
     groups.reserveGroups(groupCount);
   }
 
+  /** See {@link GroupTable#expectSortedRows}. */
+  public void expectSortedRows(int key, long min, long max) {
+    groups.expectSortedRows(key, min, max);
+  }
+
   /** See {@link GroupTable#allowDuplicateKeys}. */
   public void allowDuplicateKeys(boolean allowed) {
     groups.allowDuplicateKeys(allowed);
@@ -280,7 +304,7 @@ public final class Aggregator implements AutoCloseable {
     return buildPartialBatches(Vectors.MAX_OUTPUT_ROWS);
   }
 
-  List<Batch> buildPartialBatches(int maxBatchRows) {
+  public List<Batch> buildPartialBatches(int maxBatchRows) {
     return buildBatches(true, List.of(), maxBatchRows);
   }
 
@@ -337,6 +361,30 @@ public final class Aggregator implements AutoCloseable {
   /** Like {@link #buildFinalBatches}; {@code visitor} may retain only the bytes of strings. */
   void visitFinalBatches(Consumer<Batch> visitor) {
     visitBatches(false, prepareResults(), TRANSIENT_BATCH_ROWS, visitor);
+  }
+
+  /**
+   * Like {@link #visitFinalBatches}. A batch is valid until the next read, and the cursor until any
+   * other method is called.
+   */
+  BatchCursor openTransientResults() {
+    List<Integer> resultCalls = prepareResults();
+    return new BatchCursor() {
+      private int nextGroup;
+      private @Nullable Batch batch;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        batch = null;
+        if (nextGroup < getGroupCount()) {
+          Cancellation.checkCurrent();
+          runWithScratch(
+              () -> batch = buildBatch(false, resultCalls, nextGroup, TRANSIENT_BATCH_ROWS));
+          nextGroup += TRANSIENT_BATCH_ROWS;
+        }
+        return batch;
+      }
+    };
   }
 
   /** Visits the keys, optionally the states, and then the results of {@code resultCalls}. */
@@ -398,7 +446,17 @@ public final class Aggregator implements AutoCloseable {
 
   /** Returns the state columns of one input for the groups {@code [from, from + count)}. */
   public List<Vector> buildStates(int input, int from, int count) {
-    return states.get(input).accumulator.buildStates(from, count);
+    Accumulator accumulator = states.get(input).accumulator;
+    if (allowsWordSections) {
+      accumulator.allowWordSections();
+    }
+    return accumulator.buildStates(from, count);
+  }
+
+  /** Lets partial batches have the forms of {@code featureLevel}. A rollup must not store them. */
+  public Aggregator setFeatureLevel(int featureLevel) {
+    allowsWordSections = featureLevel >= ValueShares.FEATURE_LEVEL;
+    return this;
   }
 
   /** See {@link GroupTable#internValues}. */

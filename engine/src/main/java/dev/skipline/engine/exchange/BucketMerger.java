@@ -7,8 +7,10 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.partition.PackedRows;
+import dev.skipline.engine.plan.GroupSelection;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link GroupMerge} on one run of buckets after another, in a hash table that it reuses.
@@ -20,19 +22,42 @@ final class BucketMerger implements AutoCloseable {
   private final GroupMerge merge;
   private final PartialMerger merger;
 
+  private final boolean isTransient;
+
   BucketMerger(GroupMerge merge, MemoryBudget budget) {
+    this(merge, false, budget);
+  }
+
+  /** {@code isTransient} is {@link Fragment#aggregatesInput}. */
+  BucketMerger(GroupMerge merge, boolean isTransient, MemoryBudget budget) {
+    this.isTransient = isTransient;
     this.merge = merge;
     merger = new PartialMerger(merge.groups(), budget);
   }
 
   /**
    * Merges the unread cells of the buckets from {@code firstBucket} to before {@code endBucket}.
+   * The result must be closed before further cells are added.
    *
    * @param resultMemory charged for the final groups
    */
   BatchCursor mergeBuckets(
       CellReader reader, int firstBucket, int endBucket, MemoryBudget resultMemory) {
     addCells(reader, firstBucket, endBucket, Long.MAX_VALUE);
+    if (isTransient && merge.selection().equals(GroupSelection.ALL) && !merger.isPartitioned()) {
+      BatchCursor groups = merger.openTransientResults();
+      return new BatchCursor() {
+        @Override
+        public @Nullable Batch readBatch() {
+          return groups.readBatch();
+        }
+
+        @Override
+        public void close() {
+          merger.clearGroups();
+        }
+      };
+    }
     List<Batch> batches = merger.buildFinalBatches(merge.selection(), Cancellation::checkCurrent);
     merger.clearGroups();
     return new ChargedCursor(batches, resultMemory);

@@ -13,11 +13,11 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableLoad;
+import dev.skipline.storage.part.Table;
 import dev.skipline.worker.read.HeldRows;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the rows of INSERT statements to a {@link DistributedLoad}, many of them per input. */
@@ -103,8 +103,13 @@ final class BufferedLoad implements TableLoad {
   }
 
   @Override
-  public void addSourceTables(Set<Long> tableIds) {
-    load.addSourceTables(tableIds);
+  public void addQuery(List<Table> tables, String text) {
+    load.addQuery(tables, text);
+  }
+
+  @Override
+  public boolean isRetriedInsert() {
+    return load.isRetry() && !insertedRows.isEmpty();
   }
 
   private long appendHeldRows(HeldRows rows, List<Column> columns, QueryContext context) {
