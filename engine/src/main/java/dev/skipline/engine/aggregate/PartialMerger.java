@@ -68,6 +68,10 @@ public final class PartialMerger implements AutoCloseable {
     return aggregator.estimateBytes();
   }
 
+  public int getTableGroupCount() {
+    return aggregator.getGroupCount();
+  }
+
   /** Removes all groups and results, and keeps the hash table for the next ones. */
   public void clearGroups() {
     aggregator.clearGroups();

@@ -65,7 +65,7 @@ final class BucketMerger implements AutoCloseable {
 
   /**
    * Reads and merges cells for the next {@link #mergeBuckets}. Returns false, and leaves the rest
-   * unread, once the groups take over {@code maxBytes}.
+   * unread, once the groups take over {@code maxBytes}. A sole group cannot be divided, so it stays.
    */
   boolean addCells(CellReader reader, int firstBucket, int endBucket, long maxBytes) {
     List<PackedRows> cells = new ArrayList<>();
@@ -82,7 +82,7 @@ final class BucketMerger implements AutoCloseable {
         merger.addCells(cells);
         cells.clear();
         byteCount = 0;
-        if (merger.estimateTableBytes() > maxBytes) {
+        if (merger.estimateTableBytes() > maxBytes && merger.getTableGroupCount() > 1) {
           return false;
         }
       }

@@ -1,8 +1,13 @@
 package dev.skipline.engine.exchange;
 
 import static dev.skipline.engine.TestExpressions.createAggregate;
+import static dev.skipline.engine.TestExpressions.createDistinct;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.core.vector.Vector;
+import org.junit.jupiter.api.Test;
+import java.util.Random;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.memory.MemoryBudget;
@@ -63,6 +68,42 @@ class FragmentRunnerTest {
           .isEqualTo(-1);
     }
     assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  /** Sub-buckets would hold the 16 MB of the group's set a second time. */
+  @Test
+  void mergesASoleLargeGroupWithoutSubBuckets() {
+    ColumnReference key = new ColumnReference(0, DataType.BIGINT);
+    ColumnReference value = new ColumnReference(1, DataType.BIGINT);
+    ScanOutput.Groups groups =
+        new ScanOutput.Groups(List.of(key), List.of(createDistinct("count", value)));
+    GroupMerge merge = new GroupMerge(groups, GroupSelection.ALL, 0);
+    var input = Fragment.createInput(0, List.of(key, value));
+    Fragment fragment =
+        new Fragment(input, input, new Partitioning.Single(), List.of(List.<Expression>of(key)));
+    MemoryBudget budget = new MemoryBudget("task", 24 << 20, null);
+    Random random = new Random(1);
+    try (TaskOutput source = createOutput();
+        TaskOutput result = createOutput()) {
+      for (int index = 0; index < 20; index++) {
+        List<Vector> columns =
+            List.of(
+                LongVector.of(new long[100_000]), LongVector.of(random.longs(100_000).toArray()));
+        try (Aggregator table = new Aggregator(groups, TestRows.createBudget())) {
+          table.addInput(columns::get, 100_000);
+          merge.packPartials(table.buildPartialBatches()).forEach(source::addPacked);
+        }
+      }
+      source.seal();
+      new FragmentRunner(
+              fragment, new OperatorContext(budget, new Cancellation(), SpillSpace.NONE, Map.of()))
+          .runOnBuckets(
+              List.of(new FragmentRunner.Input(source.openReader(1 << 16), merge)),
+              new FragmentRunner.Runs(new int[] {0, Partitioning.BUCKET_COUNT}, 4),
+              result);
+      result.seal();
+      assertThat(readCounts(result)[0]).isEqualTo(2_000_000);
+    }
   }
 
   private static TaskOutput createOutput() {
