@@ -23,7 +23,10 @@ public sealed interface GroupValues permits ValueLists, LongSets, TextSets {
     return false;
   }
 
-  /** Lets serialized sets have the sections of protocol 6: {@link WordSection} and {@link LongOffsets}. */
+  /**
+   * Lets serialized sets have the sections of protocol 6: {@link WordSection} and {@link
+   * LongOffsets}.
+   */
   default void allowCompactSections() {}
 
   /** Adds the rows that are not NULL. */

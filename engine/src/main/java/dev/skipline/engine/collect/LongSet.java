@@ -301,7 +301,9 @@ final class LongSet {
       return getOverflow().runs.serialize();
     }
     BoundedLongSet bounded = findBounded();
-    return bounded == null ? serializeValues(buffer, bufferSize, allowsOffsets) : List.of(bounded.serialize());
+    return bounded == null
+        ? serializeValues(buffer, bufferSize, allowsOffsets)
+        : List.of(bounded.serialize());
   }
 
   /**

@@ -65,7 +65,8 @@ final class BucketMerger implements AutoCloseable {
 
   /**
    * Reads and merges cells for the next {@link #mergeBuckets}. Returns false, and leaves the rest
-   * unread, once the groups take over {@code maxBytes}. A sole group cannot be divided, so it stays.
+   * unread, once the groups take over {@code maxBytes}. A sole group cannot be divided, so it
+   * stays.
    */
   boolean addCells(CellReader reader, int firstBucket, int endBucket, long maxBytes) {
     List<PackedRows> cells = new ArrayList<>();

@@ -1,10 +1,10 @@
 package dev.skipline.engine.radix;
 
-import dev.skipline.engine.aggregate.StateType;
-import dev.skipline.core.type.Representation;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
+import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.plan.ScanOutput;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

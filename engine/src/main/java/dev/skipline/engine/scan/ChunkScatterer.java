@@ -1,15 +1,15 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.engine.collect.NumericText;
-import dev.skipline.core.vector.TextVector;
-import dev.skipline.core.vector.LongVector;
-import java.util.BitSet;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.collect.NumericText;
 import dev.skipline.engine.radix.RadixAggregation;
 import dev.skipline.engine.radix.RadixBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -57,7 +57,9 @@ final class ChunkScatterer {
     List<Vector> columns = new ArrayList<>(keys.getEncodedKeys());
     for (int index = 0; index < values.size(); index++) {
       columns.add(
-          packedValues.get(index) ? readPacked(index, block) : values.get(index).readTransient(block));
+          packedValues.get(index)
+              ? readPacked(index, block)
+              : values.get(index).readTransient(block));
     }
     buffer.addRows(new Batch(block.getCount(), columns), hashes);
     buffer.compactIfGrown();
