@@ -1,5 +1,6 @@
 package dev.skipline.rpc;
 
+import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryHolder;
@@ -67,6 +68,10 @@ final class NodeQuery implements MemoryHolder {
 
   boolean isNarrow() {
     return tasks.stream().allMatch(NodeTask::isNarrow);
+  }
+
+  boolean isInGroup(WorkloadGroup group) {
+    return tasks.stream().anyMatch(task -> task.getAccount().getGroup().equals(group));
   }
 
   Optional<ResourceAccount> findRunningAccount() {

@@ -170,7 +170,7 @@ final class TaskAdmission {
     }
     queries.values().stream()
         .filter(query -> mustYield(query, waiter) && !query.hasTask(waiter.task))
-        .filter(query -> query.isIdle() || query.getReservedBytes() > waiter.bytes)
+        .filter(query -> query.isIdle() || freesRoom(query, waiter))
         .max(Comparator.comparingLong(NodeQuery::getReservedBytes))
         .ifPresent(query -> query.revokeMemory(waiter.bytes, createOverloadError(waiter.bytes)));
     return false;
@@ -178,6 +178,15 @@ final class TaskAdmission {
 
   private static boolean mustYield(NodeQuery query, Waiter waiter) {
     return query.isIdle() || (waiter.task.isNarrow() && !query.isNarrow());
+  }
+
+  /** A request that only the limit of its own workload group refuses must fail no other group. */
+  private boolean freesRoom(NodeQuery query, Waiter waiter) {
+    return query.getReservedBytes() > waiter.bytes
+        && (query.isInGroup(waiter.task.getAccount().getGroup())
+            || (pool.getAvailableBytes() < waiter.bytes
+                && pool.getGroupPool(waiter.task.getAccount().getGroup()).getUnreservedBytes()
+                    >= waiter.bytes));
   }
 
   SqlException createOverloadError(long bytes) {

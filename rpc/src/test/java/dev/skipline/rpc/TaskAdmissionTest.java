@@ -113,20 +113,7 @@ class TaskAdmissionTest {
     awaitStart().task.getMemory().reserveBytes(10L * MEBIBYTE);
     var _ = sendTask(MEBIBYTE);
 
-    CompletableFuture<byte[]> narrow =
-        client.callTask(
-            address,
-            TaskRequest.encode(TASK, new byte[MEBIBYTE]),
-            new TaskContext(
-                nextQueryId++,
-                WorkloadGroup.DEFAULT,
-                TaskContext.NO_DEADLINE,
-                SemanticsVersion.CURRENT,
-                0,
-                0,
-                true,
-                0),
-            TIMEOUT);
+    CompletableFuture<byte[]> narrow = sendNarrowTask(WorkloadGroup.DEFAULT, MEBIBYTE);
     assertThat(largest).failsWithin(TIMEOUT);
     for (int index = 0; index < 2; index++) {
       StartedTask started = awaitStart();
@@ -137,6 +124,27 @@ class TaskAdmissionTest {
     }
     assertThat(narrow.get()).hasSize(1);
     assertThat(smaller).isNotDone();
+  }
+
+  @Test
+  void narrowRequestAtTheLimitOfItsGroupFailsNoOtherGroup() throws Exception {
+    CompletableFuture<byte[]> other = sendTask(0);
+    awaitStart().task.getMemory().reserveBytes(10L * MEBIBYTE);
+    WorkloadGroup limited = new WorkloadGroup("limited", 100, 10);
+    var _ = sendNarrowTask(limited, 0);
+    awaitStart().task.getMemory().reserveBytes(3L * MEBIBYTE);
+
+    assertFailure(sendNarrowTask(limited, MEBIBYTE), SqlState.INSUFFICIENT_RESOURCES);
+    assertThat(other).isNotDone();
+  }
+
+  private CompletableFuture<byte[]> sendNarrowTask(WorkloadGroup group, int requestBytes) {
+    return client.callTask(
+        address,
+        TaskRequest.encode(TASK, new byte[requestBytes]),
+        new TaskContext(
+            nextQueryId++, group, TaskContext.NO_DEADLINE, SemanticsVersion.CURRENT, 0, 0, true, 0),
+        TIMEOUT);
   }
 
   @Test

@@ -1,5 +1,10 @@
 package dev.skipline.broker.table;
 
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.PartPruner;
+import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.filter.Filter;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.broker.cache.ResultCache;
@@ -75,7 +80,7 @@ class LookupPlanningTest {
                         BucketLayout.computeStartHash(segment, segmentCount),
                         BucketLayout.computeStartHash(segment + 1, segmentCount)))
                 .toList());
-    byte[] manifestBytes = Manifest.build(Collections.nCopies(segmentCount, createSummary()));
+    byte[] manifestBytes = Manifest.build(Collections.nCopies(segmentCount, createSummary(true)));
     List<Part> baseParts = new ArrayList<>();
     List<Part> indexParts = new ArrayList<>();
     Map<FileId, PartSynopses> synopses = new HashMap<>();
@@ -167,7 +172,46 @@ class LookupPlanningTest {
         cpuNanos[cpuNanos.length / 2] / 1e6, manifestBytes.length);
   }
 
-  private static SegmentSummary createSummary() {
+  @Test
+  void lookupsAndSelectiveRangesOverAllDaysAreNarrow() {
+    assertThat(isNarrow(false, LongDomain.ofKeys(7))).as("one key").isTrue();
+    assertThat(isNarrow(false, LongDomain.ofRange(7, 5000))).as("a range in every chunk").isFalse();
+    assertThat(isNarrow(true, LongDomain.ofRange(7, 5000))).as("a range in few chunks").isTrue();
+    assertThat(isNarrow(true, LongDomain.ofRange(7, KEY_LIMIT / 2))).as("half").isFalse();
+  }
+
+  /** Plans a scan of {@code keys} in a base layout with one part a day. */
+  private static boolean isNarrow(boolean isSortedByKey, LongDomain keys) {
+    int segmentCount = 50;
+    byte[] manifestBytes =
+        Manifest.build(Collections.nCopies(segmentCount, createSummary(isSortedByKey)));
+    Manifest manifest = Manifest.readHeader(manifestBytes);
+    var keySynopses =
+        manifest.readColumn(KEY.id(), manifestBytes, manifest.findBlock(KEY.id()).offset());
+    List<Part> parts = new ArrayList<>();
+    Map<FileId, PartSynopses> synopses = new HashMap<>();
+    for (long day = 0; day < DAY_COUNT; day++) {
+      parts.add(createPart(Projection.BASE_ID, List.of(24 * day), segmentCount, null));
+      synopses.put(
+          parts.getLast().getId(), new PartSynopses(manifest, Map.of(KEY.id(), keySynopses)));
+    }
+    Table table =
+        new Table(
+            new TableSchema(1, "calls", 1, List.of(TIME, KEY), TIME.id(), List.of(), List.of(), 0),
+            Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)),
+            List.of());
+    try (MemoryBudget memory = new MemoryBudget("query", 1L << 30, null)) {
+      QueryContext context = new QueryContext(true, false, memory);
+      PartPruner pruner =
+          new PartPruner(table, new TaskCollector(synopses, new ArrayList<>()), context);
+      List<PartRead> reads =
+          pruner.selectParts(Projection.BASE_ID, new Filter.InDomain(KEY.toReference(), keys));
+      assertThat(ScanTask.countDays(pruner.planTasks(reads, _ -> 0))).isEqualTo(DAY_COUNT);
+      return context.isNarrow();
+    }
+  }
+
+  private static SegmentSummary createSummary(boolean isSortedByKey) {
     int[] rowCounts = new int[CHUNKS_PER_SEGMENT];
     Arrays.fill(rowCounts, CHUNK_ROWS);
     long width = Math.ceilDiv(KEY_LIMIT, CHUNKS_PER_SEGMENT);
@@ -177,7 +221,10 @@ class LookupPlanningTest {
         List.of(KEY),
         rowCounts,
         LongStream.range(0, CHUNKS_PER_SEGMENT)
-            .mapToObj(chunk -> Synopsis.ofKeyRange(chunk * width, (chunk + 1) * width - 1, 0))
+            .mapToObj(chunk ->
+                isSortedByKey
+                    ? Synopsis.ofKeyRange(chunk * width, (chunk + 1) * width - 1, 0)
+                    : Synopsis.ofKeyRange(0, KEY_LIMIT, 0))
             .toList());
   }
 
