@@ -1,5 +1,8 @@
 package dev.skipline.broker.admission;
 
+import dev.skipline.planner.database.ElapsedTime;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Backlog;
@@ -35,6 +38,20 @@ public final class Admission {
    */
   private static final long MAX_NARROW_NANOS_PER_CORE = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /**
+   * A waiting statement holds a connection, which its client's pool lacks for short ones. From this
+   * many permits of one group, starved statements are refused whatever their size.
+   */
+  static final int MAX_PERMITS_PER_GROUP = 64;
+
+  /** A statement is starved once it has waited this long plus a multiple of its CPU time. */
+  private static final long STARVATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int STARVATION_CPU_FACTOR = 20;
+
+  /** Refusing starved statements pauses the refusals of arrivals, so these count for longer. */
+  private static final long STARVATION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** What the storage nodes report. */
   public interface LoadSource {
     /** Returns the latest figures; it must not block. */
@@ -47,9 +64,10 @@ public final class Admission {
   private final LoadSource source;
   private final BrokerOverload brokerOverload;
   private final MemoryAdmission memory = new MemoryAdmission();
+  private final Multiset<WorkloadGroup> permitGroups = ConcurrentHashMultiset.create();
 
   /** When a statement was last refused that had arrived during an overload. */
-  private volatile long refusalNanos = System.nanoTime() - REFUSAL_EXPIRY_NANOS;
+  private volatile long refusalNanos = System.nanoTime() - STARVATION_EXPIRY_NANOS;
 
   public Admission(LoadSource source, CpuScheduler scheduler) {
     this.source = source;
@@ -96,10 +114,15 @@ public final class Admission {
         throw refusal;
       }
     }
+    cancelIfStarved(context, 0);
+    context.checkCancellation();
     Permit memoryPermit = memory.acquirePermit(context, cost, cluster);
     context.addExpectedNanos(work.expectedCpuNanos);
     context.setUsageListener(usage -> recordUsage(work, usage));
+    WorkloadGroup group = context.getAccount().getGroup();
+    permitGroups.add(group);
     return Permit.of(() -> {
+      permitGroups.remove(group);
       context.removeExpectedNanos(work.expectedCpuNanos);
       memoryPermit.close();
     });
@@ -123,6 +146,31 @@ public final class Admission {
     refusal = refusal != null ? refusal : work.findCertainTimeout(cluster);
     if (refusal != null) {
       work.context.cancel(refusal);
+    } else {
+      cancelIfStarved(work.context, waitNanos);
+    }
+  }
+
+  /**
+   * Sizes can be wrong or unknown, so the cutoffs alone bound no wait. The wait for an identical
+   * statement counts too, or each successor of a refused one would wait anew.
+   */
+  private void cancelIfStarved(QueryContext context, long nodeWaitNanos) {
+    if (System.nanoTime() - refusalNanos >= STARVATION_EXPIRY_NANOS
+        || permitGroups.count(context.getAccount().getGroup()) <= MAX_PERMITS_PER_GROUP
+        || context.isNarrow()
+        || context.hasReturnedRows()) {
+      return;
+    }
+    long waitNanos =
+        nodeWaitNanos
+            + context.getStatistics().getElapsedTime().getWaitNanos(ElapsedTime.Wait.SHARED_RESULT);
+    if (waitNanos > STARVATION_NANOS + STARVATION_CPU_FACTOR * context.getUsedNanos()) {
+      context.cancel(
+          SqlException.of(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "the cluster is overloaded, and the statement has waited %.0f ms for its storage nodes; retry later",
+              waitNanos / 1e6));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.skipline.broker.admission;
 
+import dev.skipline.planner.database.ElapsedTime;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -141,6 +143,39 @@ class AdmissionTest {
     assertRefused(() -> startStatement(LONG_SCAN));
     reportUsage(waiting, 0, 0, 60 * SECOND);
     assertRefused(waiting::checkCancellation);
+  }
+
+  @Test
+  void starvedStatementsDoNotHoldTheConnectionsOfAGroupWhoseArrivalsAreRefused() {
+    QueryContext starved = startStatement(UNKNOWN_SCAN);
+    QueryContext served = startStatement(UNKNOWN_SCAN);
+    QueryContext narrow = startStatement(UNKNOWN_SCAN);
+    narrow.recordScannedDays(1);
+    QueryContext otherGroup =
+        new QueryContext(
+            true, true, new MemoryBudget("query", 1, null), 0, WorkloadGroup.ofUser("bob"));
+    var _ = admission.acquirePermit(otherGroup, UNKNOWN_SCAN);
+    List<Permit> permits =
+        Stream.generate(() -> admission.acquirePermit(createContext(0), UNKNOWN_SCAN))
+            .limit(Admission.MAX_PERMITS_PER_GROUP)
+            .toList();
+    load = OVERLOADED;
+    reportUsage(starved, 0, 0, 3 * SECOND);
+    starved.checkCancellation();
+
+    assertRefused(() -> startStatement(LONG_SCAN));
+    reportUsage(starved, SECOND / 100, 0, 3 * SECOND);
+    assertRefused(starved::checkCancellation);
+    QueryContext successor = createContext(0);
+    successor.getStatistics().getElapsedTime().addWait(ElapsedTime.Wait.SHARED_RESULT, 3 * SECOND);
+    assertRefused(() -> admission.acquirePermit(successor, UNKNOWN_SCAN));
+    reportUsage(served, SECOND / 2, 0, 3 * SECOND);
+    reportUsage(narrow, 0, 0, 3 * SECOND);
+    reportUsage(otherGroup, 0, 0, 3 * SECOND);
+    permits.forEach(Permit::close);
+    QueryContext oneOfFew = startStatement(UNKNOWN_SCAN);
+    reportUsage(oneOfFew, 0, 0, 3 * SECOND);
+    List.of(served, narrow, otherGroup, oneOfFew).forEach(QueryContext::checkCancellation);
   }
 
   @Test

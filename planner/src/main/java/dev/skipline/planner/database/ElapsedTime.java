@@ -122,6 +122,11 @@ public final class ElapsedTime {
     waitNanos[wait.ordinal()] += nanos;
   }
 
+  /** Returns the time of {@code wait} up to the last beginning or end of any wait. */
+  public synchronized long getWaitNanos(Wait wait) {
+    return waitNanos[wait.ordinal()];
+  }
+
   /** Ends the statement. */
   public synchronized void stopClock() {
     chargeTime();
