@@ -1,11 +1,11 @@
 package dev.skipline.rpc;
 
-import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryHolder;
 import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.TaskContext;
+import dev.skipline.core.task.WorkloadGroup;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.skipline.broker.admission;
 
-import dev.skipline.planner.database.ElapsedTime;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.skipline.core.error.SqlException;
@@ -11,6 +10,7 @@ import dev.skipline.core.task.Overload;
 import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.TaskUsage;
 import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.planner.database.ElapsedTime;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import java.util.List;

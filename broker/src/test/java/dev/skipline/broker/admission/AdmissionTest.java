@@ -1,7 +1,5 @@
 package dev.skipline.broker.admission;
 
-import dev.skipline.planner.database.ElapsedTime;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,7 @@ import dev.skipline.core.task.Overload;
 import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.TaskUsage;
 import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.planner.database.ElapsedTime;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 

@@ -1,10 +1,5 @@
 package dev.skipline.broker.table;
 
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.PartPruner;
-import dev.skipline.core.filter.LongDomain;
-import dev.skipline.core.filter.Filter;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.broker.cache.ResultCache;
@@ -13,6 +8,8 @@ import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.LearnedProjection;
@@ -21,6 +18,8 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartPruner;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
@@ -49,6 +48,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
