@@ -30,4 +30,4 @@ and now waits until a learned rollup serves the query. `SelectorTest.frequentPre
 **Cost.** These are no longer learned unless their columns have few values: patterns that are no prefix, regular expressions, text bounds, bounds such as 1234 or a date on another column than the time column,
 and functions with a text argument. A `CASE` with text labels takes one key for each condition, and is not learned with more than eight. The benchmark's `tableau_case_bins` now needs four boolean keys instead of one; the effect on its speed was not measured.
 
-**Remaining.** What an earlier release has written stays in the history. A permitted constant stays too, even if an erased row had that value.
+**Remaining.** What an earlier release has written stays in the history; `ErasureTest.leavesNoLiteralOfARollupOfAnEarlierReleaseInTheCatalogHistory` is an expected failure. A permitted constant stays too, even if an erased row had that value.

@@ -27,3 +27,4 @@ vectors that a rewrite fetches for its sources. None is known to exhaust a heap.
 `limits/uncharged_insert_buffers_exhaust_broker_heap` and `limits/unfinished_copy_rows_exhaust_broker_heap`.
 
 On a full broker, such statements fail with `53000`, and an idle session with buffered rows may be closed. A computed table is copied once more.
+A transaction that leaves just under 1 MiB in each of many tables fails with `53200`: `transactionInsertsJustUnderOneMebibyteIntoManyTables` is an expected failure.

@@ -83,5 +83,8 @@ so they now apply only to a copy with fewer rows than several loads that it read
 **Cost.** Each `INSERT … SELECT` walks the parts and load records of its sources once (not timed). In production, an erasure touches more files than a list holds, so a swapped table whose source is
 purged refuses overwrites of the copied days; `DELETE` and a load under a new ID still correct them.
 
+An erasure asks for every load whether it lacks a day, by a linear search of each part's loads. A model, as a tester, measured 0.48 s at 16,000 loads of two days and 1.46 s at 28,000,
+against a limit of 3 s. The search is now binary.
+
 **Remaining.** Nothing shows a `DELETE` in a load that 0.2.0 itself has replaced under the same ID, or the sources of a copy made before `finalize-upgrade`. A copy that both filters several loads and
 shifts their times is compared only while it is replaced or overwritten. Once the sources are gone, a copy without the list of IDs accepts a plain retry under one of them.

@@ -32,7 +32,7 @@ Forgetting old digests or files would let a late retry revive removed rows. A fi
 A model found these as a tester of the fix, on processes.
 
 - About 600 tables of 1,600 columns exhausted a catalog heap of 256 MiB before any refusal, in three of three runs. The likely cause is that the limit counts encoded bytes.
-- `TRUNCATE` of a table at the limit of load records made the loads of other tables fail with `54000` until its purge, in one run.
+- `TRUNCATE` of a table at the limit of load records made the loads of other tables fail with `54000` until its purge, in one run. `CommandAdmissionTest.truncationOfAFullTableStillBlocksOtherTablesUntilItIsPurged` shows it.
 
 ## The limit stopped a table with retention
 

@@ -226,6 +226,13 @@ class ErasureTest {
     assertThat(findTraces(RULE_LITERAL)).allMatch(file -> file.contains("/query-log/"));
   }
 
+  @Test
+  @Order(6)
+  @ExpectedFailure("E1")
+  void leavesNoLiteralOfARollupOfAnEarlierReleaseInTheCatalogHistory() throws Exception {
+    assertThat(findTraces(LEGACY_LITERAL)).allMatch(file -> file.contains("/query-log/"));
+  }
+
   /** Creates a learned rollup by {@code coalesce(number, literal)}, as release 0.2.0 could. */
   private static void createPinnedRollup(String literal) throws Exception {
     CatalogAccess access = cluster.getLocalCluster().getCatalogAccess();

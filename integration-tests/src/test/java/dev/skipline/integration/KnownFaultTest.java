@@ -155,6 +155,28 @@ class KnownFaultTest {
     }
   }
 
+  @Test
+  @ExpectedFailure("N406")
+  void waitingShardOutlastsRestartOfStorageNode() throws Exception {
+    cluster.executeSql("CREATE TABLE waiting (id integer)");
+    try (var executor = Executors.newSingleThreadExecutor();
+        Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "BEGIN; SET skipline.load_id = 'waiting'");
+      KnownIssues.copyText(connection, "COPY waiting FROM STDIN (SHARD '0/2')", "1\n");
+      var outcome =
+          executor.submit(
+              () -> KnownIssues.findSqlState(() -> Shards.awaitShards(connection, "waiting")));
+      waitUntil(() -> cluster.queryRows(Shards.COUNT_WAITING_SQL).equals(List.of("1")));
+      // The shard calls one more storage node each second.
+      Thread.sleep(Duration.ofSeconds(5));
+      cluster.killNodes("storage-3");
+      cluster.startNodes("storage-3");
+      boolean hasFailed = holdsWithin(Duration.ofMinutes(2), outcome::isDone);
+      connection.abort(Runnable::run);
+      assertThat(hasFailed).as("the shard has stopped waiting").isFalse();
+    }
+  }
+
   /** Runs last, because it removes a node. */
   @Test
   @Order(Integer.MAX_VALUE)

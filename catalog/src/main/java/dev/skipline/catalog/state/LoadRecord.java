@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.core.error.SqlException;
@@ -151,10 +152,13 @@ public record LoadRecord(
 
   /** Returns whether {@code day} has none of its rows, and no DELETE or overwrite took the last. */
   boolean lacksDay(Table table, int day) {
+    List<Part> parts = table.getParts(Projection.BASE_ID).getDayParts(day);
+    // An erasure asks this for every load, and a merged part has thousands. The linear search keeps
+    // the result of earlier releases independent of the order of a stored list.
     return !Part.isStrayDay(day)
         && !getOverwrites().emptiedDays().contains(day)
-        && table.getParts(Projection.BASE_ID).getDayParts(day).stream()
-            .noneMatch(part -> part.loadNumbers().contains(loadNumber));
+        && parts.stream().noneMatch(part -> Collections.binarySearch(part.loadNumbers(), loadNumber) >= 0)
+        && parts.stream().noneMatch(part -> part.loadNumbers().contains(loadNumber));
   }
 
   /**

@@ -46,7 +46,7 @@ final class RevivalCheck {
 
   /**
    * Returns {@code commit}, which adds the load, or throws if it may revive rows in {@code state}.
-   * The result has no rows if the load repeats another, whose record may expire before the commit.
+   * The result changes no rows if the load repeats another, whose record may expire before the commit.
    *
    * @param rows those of the load
    * @param replacesLoads whether the client named loads to replace, even if none of them is live
@@ -61,7 +61,6 @@ final class RevivalCheck {
               load::matchesDigest, load.lastColumnId(), commit.removedLoadIds(), loads)
           && !original.isReloadedBy(load)) {
         return Commit.of(commit.writeId(), table.schema(), List.of(), List.of())
-            .withRemovedLoads(commit.removedLoadIds())
             .withLoad(load);
       }
       if (original.removed() || !load.matchesDigest(original.digest())) {
@@ -85,7 +84,11 @@ final class RevivalCheck {
       new DeletedRowCheck(content, matcher.get(), state, commit)
           .checkLoads(isReplacement || !copies.isEmpty());
     }
-    checkNotCopied(table.schema(), copies, load.loadId(), rows);
+    checkNotCopied(
+        table.schema(),
+        copies.stream().filter(copy -> !commit.removedLoadIds().contains(copy.loadId())).toList(),
+        load.loadId(),
+        rows);
     if (original != null && original.hasDeletedRows()) {
       // Below that level, the new record would not show that its ID had deleted rows.
       LoadCommitter.checkUpgraded(state, "reusing the ID of a load with deleted rows");

@@ -1,5 +1,6 @@
 package dev.skipline.integration.memory;
 
+import dev.skipline.integration.ExpectedFailure;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.memory.SmallHeapCluster.ROW_COUNT;
@@ -320,6 +321,30 @@ class BrokerMemoryTest {
       }
       cluster.waitUntilReservedBelow(1 << 20);
     }
+  }
+
+  @Test
+  @ExpectedFailure("V11")
+  void transactionInsertsJustUnderOneMebibyteIntoManyTables() throws Exception {
+    Connection session = connect();
+    executeSql(session, "BEGIN");
+    for (int index = 0; index < 200; index++) {
+      executeSql(session, "CREATE TABLE many_" + index + " (body text)");
+    }
+    String state = SUCCESS;
+    try {
+      for (int index = 0; index < 200; index++) {
+        executeSql(
+            session,
+            "INSERT INTO many_" + index + " SELECT repeat('b', 994) FROM generate_series(1, 900)");
+      }
+    } catch (SQLException failure) {
+      if (!"53200".equals(failure.getSQLState())) {
+        throw failure;
+      }
+      state = failure.getSQLState();
+    }
+    assertThat(state).isEqualTo(SUCCESS);
   }
 
   @Test
