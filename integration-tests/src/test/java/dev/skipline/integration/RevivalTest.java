@@ -522,7 +522,9 @@ class RevivalTest {
     assertThat(List.of(sendLoad(source, old), sendLoad(source, recent))).containsOnly(SUCCESS);
     String partial = createTable();
     String empty = createTable();
-    cluster.executeSql("SET skipline.load_id = 'copy'; INSERT INTO %s SELECT * FROM %s WHERE id < 10".formatted(partial, source));
+    cluster.executeSql(
+        "SET skipline.load_id = 'copy'; INSERT INTO %s SELECT * FROM %s WHERE id < 10"
+            .formatted(partial, source));
     cluster.executeSql("INSERT INTO %s SELECT * FROM %s WHERE id < 0".formatted(empty, source));
     assertThat(List.of(sendLoad(partial, recent), sendLoad(empty, old))).containsOnly(SUCCESS);
     assertThat(sendLoad(partial, old)).isEqualTo("23505");

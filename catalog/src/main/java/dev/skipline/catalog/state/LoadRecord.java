@@ -1,6 +1,5 @@
 package dev.skipline.catalog.state;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.core.error.SqlException;
@@ -8,6 +7,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -157,7 +157,8 @@ public record LoadRecord(
     // the result of earlier releases independent of the order of a stored list.
     return !Part.isStrayDay(day)
         && !getOverwrites().emptiedDays().contains(day)
-        && parts.stream().noneMatch(part -> Collections.binarySearch(part.loadNumbers(), loadNumber) >= 0)
+        && parts.stream()
+            .noneMatch(part -> Collections.binarySearch(part.loadNumbers(), loadNumber) >= 0)
         && parts.stream().noneMatch(part -> part.loadNumbers().contains(loadNumber));
   }
 

@@ -46,7 +46,8 @@ final class RevivalCheck {
 
   /**
    * Returns {@code commit}, which adds the load, or throws if it may revive rows in {@code state}.
-   * The result changes no rows if the load repeats another, whose record may expire before the commit.
+   * The result changes no rows if the load repeats another, whose record may expire before the
+   * commit.
    *
    * @param rows those of the load
    * @param replacesLoads whether the client named loads to replace, even if none of them is live
@@ -60,8 +61,7 @@ final class RevivalCheck {
       if (original.isRepeatedBy(
               load::matchesDigest, load.lastColumnId(), commit.removedLoadIds(), loads)
           && !original.isReloadedBy(load)) {
-        return Commit.of(commit.writeId(), table.schema(), List.of(), List.of())
-            .withLoad(load);
+        return Commit.of(commit.writeId(), table.schema(), List.of(), List.of()).withLoad(load);
       }
       if (original.removed() || !load.matchesDigest(original.digest())) {
         checkRemovedContent(table.schema(), original, load);

@@ -1,6 +1,5 @@
 package dev.skipline.integration.memory;
 
-import dev.skipline.integration.ExpectedFailure;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.memory.SmallHeapCluster.ROW_COUNT;
@@ -13,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.skipline.integration.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
