@@ -11,6 +11,7 @@ import dev.skipline.core.task.Overload;
 import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.TaskUsage;
 import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.planner.database.ElapsedTime;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -141,6 +143,39 @@ class AdmissionTest {
     assertRefused(() -> startStatement(LONG_SCAN));
     reportUsage(waiting, 0, 0, 60 * SECOND);
     assertRefused(waiting::checkCancellation);
+  }
+
+  @Test
+  void starvedStatementsDoNotHoldTheConnectionsOfAGroupWhoseArrivalsAreRefused() {
+    QueryContext starved = startStatement(UNKNOWN_SCAN);
+    QueryContext served = startStatement(UNKNOWN_SCAN);
+    QueryContext narrow = startStatement(UNKNOWN_SCAN);
+    narrow.recordScannedDays(1);
+    QueryContext otherGroup =
+        new QueryContext(
+            true, true, new MemoryBudget("query", 1, null), 0, WorkloadGroup.ofUser("bob"));
+    var _ = admission.acquirePermit(otherGroup, UNKNOWN_SCAN);
+    List<Permit> permits =
+        Stream.generate(() -> admission.acquirePermit(createContext(0), UNKNOWN_SCAN))
+            .limit(Admission.MAX_PERMITS_PER_GROUP)
+            .toList();
+    load = OVERLOADED;
+    reportUsage(starved, 0, 0, 3 * SECOND);
+    starved.checkCancellation();
+
+    assertRefused(() -> startStatement(LONG_SCAN));
+    reportUsage(starved, SECOND / 100, 0, 3 * SECOND);
+    assertRefused(starved::checkCancellation);
+    QueryContext successor = createContext(0);
+    successor.getStatistics().getElapsedTime().addWait(ElapsedTime.Wait.SHARED_RESULT, 3 * SECOND);
+    assertRefused(() -> admission.acquirePermit(successor, UNKNOWN_SCAN));
+    reportUsage(served, SECOND / 2, 0, 3 * SECOND);
+    reportUsage(narrow, 0, 0, 3 * SECOND);
+    reportUsage(otherGroup, 0, 0, 3 * SECOND);
+    permits.forEach(Permit::close);
+    QueryContext oneOfFew = startStatement(UNKNOWN_SCAN);
+    reportUsage(oneOfFew, 0, 0, 3 * SECOND);
+    List.of(served, narrow, otherGroup, oneOfFew).forEach(QueryContext::checkCancellation);
   }
 
   @Test
