@@ -83,6 +83,9 @@ so they now apply only to a copy with fewer rows than several loads that it read
 **Cost.** Each `INSERT … SELECT` walks the parts and load records of its sources once (not timed). In production, an erasure touches more files than a list holds, so a swapped table whose source is
 purged refuses overwrites of the copied days; `DELETE` and a load under a new ID still correct them.
 
+A second tester showed that the first version exempted every query: the retry of a staged load after a swap, and a replacement through a staging table, revived a row. Only a query of the same tables as
+the copy is now exempt, and the files of a query's sources are compared with the table's own (`stagedFileRevivesNoRow`). A second query of one staging table that gives other values is new content, like a changed file.
+
 An erasure asks for every load whether it lacks a day, by a linear search of each part's loads. A model, as a tester, measured 0.48 s at 16,000 loads of two days and 1.46 s at 28,000,
 against a limit of 3 s. The search is now binary.
 

@@ -454,11 +454,16 @@ public final class Transaction {
 
   /** The rest of a batch would lack its load settings, so a retry would add those rows again. */
   private void checkNotSplitBatch(TableSchema table, LoadSettings loadSettings) {
-    boolean followsRetry = loadSettings.loadId() == null && retriedTableIds.contains(table.id());
-    if (status == TransactionStatus.IDLE && (splitBatch != null || followsRetry)) {
-      if (splitBatch != null) {
-        attemptedLoad = splitBatch;
-      }
+    if (status != TransactionStatus.IDLE) {
+      return;
+    }
+    if (loadSettings.loadId() == null && retriedTableIds.contains(table.id())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the session has retried a committed INSERT, and the earlier attempt may have committed the rest of its batch without a load ID; DELETE the rows of the batch and send it under a new load ID with autocommit off, or RESET skipline.load_id before another load");
+    }
+    if (splitBatch != null) {
+      attemptedLoad = splitBatch;
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the driver seems to have split a batch: its first part has committed as a load and used up the load settings; drop or replace that load and send the batch with autocommit off, or RESET skipline.load_id before another load");

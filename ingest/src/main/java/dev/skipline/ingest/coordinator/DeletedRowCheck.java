@@ -1,5 +1,9 @@
 package dev.skipline.ingest.coordinator;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.skipline.catalog.state.LoadedFiles;
+import java.util.Collections;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -69,11 +73,13 @@ final class DeletedRowCheck {
     List<LoadRecord> compared =
         loads.stream().filter(other -> comparesAllLoads || targets.contains(other)).toList();
     List<LoadRecord> unknownLoads = new ArrayList<>();
+    Set<String> stagedKeys = collectStagedKeys();
     for (LoadRecord other : compared) {
       if (other.hasDeletedRows() || other.supersedesDeletedRows()) {
         matcher.findMatches(other).stream()
             .filter(Match::mayHaveDeletedRows)
             .forEach(match -> checkPresent(match.file(), other));
+        checkStagedFiles(stagedKeys, other);
       }
       if (targets.contains(other) ? !canCompare(other) : mayOverwriteWithFileOf(other)) {
         unknownLoads.add(other);
@@ -85,6 +91,49 @@ final class DeletedRowCheck {
           unknownLoads.getFirst(),
           "and the new content cannot be compared with it, since one of them is the result of a"
               + " query or lacks a digest of each file");
+    }
+  }
+
+  /** Returns the keys of the absent files that the new load has read whole from other tables. */
+  private Set<String> collectStagedKeys() {
+    LoadedFiles files = load.files();
+    SourceSummary summary = files == null ? null : files.sourceSummary();
+    if (summary == null
+        || summary.isSelective()
+        || summary.deletedEntries() == null
+        || content.listSourceTableIds().contains(commit.tableId())) {
+      return Set.of();
+    }
+    Set<String> keys = collectKeys(summary.entries());
+    // A copy of this table lacks the deleted rows too.
+    keys.removeAll(collectKeys(summary.deletedEntries()));
+    for (LoadRecord target : targets) {
+      LoadedFiles present = target.removed() || target.hasDeletedRows() ? null : target.files();
+      if (present != null) {
+        SourceSummary sources = present.sourceSummary();
+        keys.removeAll(collectKeys(present.entries()));
+        keys.removeAll(collectKeys(sources == null ? null : sources.entries()));
+      }
+    }
+    return keys;
+  }
+
+  private static Set<String> collectKeys(@Nullable String entries) {
+    return LoadedFiles.splitEntries(requireNonNullElse(entries, "")).stream()
+        .map(LoadedFiles::getKey)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static void checkStagedFiles(Set<String> stagedKeys, LoadRecord other) {
+    LoadedFiles files = other.files();
+    if (files == null || stagedKeys.isEmpty()) {
+      return;
+    }
+    String entries =
+        (other.hasDeletedRows() ? files.entries() : "")
+            + (other.supersedesDeletedRows() ? files.supersededEntries() : "");
+    if (!Collections.disjoint(stagedKeys, collectKeys(entries))) {
+      throw createRefusal(other, "which a file of a table that the query reads would bring back");
     }
   }
 

@@ -75,11 +75,8 @@ final class RevivalCheck {
         && (original == null || !load.matchesDigest(original.digest()))) {
       checkNotExpired(loads, commit.tableId(), rows, isReplacement);
     }
-    // A query may copy the rows of a load under the same ID.
     List<LoadRecord> copies =
-        original == null && content.listSourceTableIds().isEmpty()
-            ? SourceSummaries.findCopiesOfLoad(state, List.copyOf(loads.values()), load.loadId())
-            : List.of();
+        original == null ? findCopiesOfLoad(state, commit.tableId(), load.loadId()) : List.of();
     if (original != null || isReplacement || !copies.isEmpty()) {
       new DeletedRowCheck(content, matcher.get(), state, commit)
           .checkLoads(isReplacement || !copies.isEmpty());
@@ -94,6 +91,20 @@ final class RevivalCheck {
       LoadCommitter.checkUpgraded(state, "reusing the ID of a load with deleted rows");
     }
     return commit;
+  }
+
+  /** Returns the copies of other tables that know {@code loadId}. */
+  private List<LoadRecord> findCopiesOfLoad(CatalogState state, long tableId, String loadId) {
+    List<Long> sourceIds = content.listSourceTableIds();
+    if (!hasLoadId || sourceIds.contains(tableId)) {
+      return List.of();
+    }
+    // Queries may copy the loads of one table in turn, each under its own ID.
+    List<LoadRecord> loads =
+        state.getLoads(tableId).values().stream()
+            .filter(load -> sourceIds.isEmpty() || !load.listSourceTableIds().containsAll(sourceIds))
+            .toList();
+    return SourceSummaries.findCopiesOfLoad(state, loads, loadId);
   }
 
   /** Refuses what may be the content of a load whose record has expired. */
