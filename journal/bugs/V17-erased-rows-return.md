@@ -90,4 +90,4 @@ An erasure asks for every load whether it lacks a day, by a linear search of eac
 against a limit of 3 s. The search is now binary.
 
 **Remaining.** Nothing shows a `DELETE` in a load that 0.2.0 itself has replaced under the same ID, or the sources of a copy made before `finalize-upgrade`. A copy that both filters several loads and
-shifts their times is compared only while it is replaced or overwritten. Once the sources are gone, a copy without the list of IDs accepts a plain retry under one of them.
+shifts their times is compared only while it is replaced or overwritten. Once the sources are gone, a copy without the list of IDs accepts a plain retry under one of them, unless it lists the file as having deleted rows (`retryDoublesNoRowOfACopyWithoutAListOfIds` is an expected failure).

@@ -586,6 +586,37 @@ class RevivalTest {
   }
 
   @Test
+  void copyWithoutAListOfIdsRefusesAFileWithDeletedRows() throws Exception {
+    String table = swapTableOfManyLoads(true);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a"))).isEqualTo("55000");
+    assertThat(sendLoad(table, Request.of(Route.COPY, OTHER, "b"))).isEqualTo(SUCCESS);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), null))).isEqualTo(SUCCESS);
+  }
+
+  @Test
+  @ExpectedFailure("V17")
+  void retryDoublesNoRowOfACopyWithoutAListOfIds() throws Exception {
+    String table = swapTableOfManyLoads(false);
+    var _ = sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a"));
+    assertThat(listRows(table)).doesNotHaveDuplicates();
+  }
+
+  private String swapTableOfManyLoads(boolean deletesRow) throws Exception {
+    String table = createTable();
+    checkState(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a")).equals(SUCCESS));
+    try (Connection connection = cluster.connect()) {
+      for (int id = 100; id < 145; id++) {
+        TestCluster.executeSql(connection, "INSERT INTO " + table + " VALUES (" + id + ")");
+      }
+    }
+    if (deletesRow) {
+      cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    }
+    swapTable(table, Swap.PURGING_LARGE_SOURCE);
+    return table;
+  }
+
+  @Test
   void deletionInACopyAllowsOverwritesOfOtherDays() throws Exception {
     String reused = createTable();
     String staged = createTable();

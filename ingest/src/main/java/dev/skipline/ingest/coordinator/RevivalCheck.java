@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.SourceSummary;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -80,6 +81,8 @@ final class RevivalCheck {
     if (original != null || isReplacement || !copies.isEmpty()) {
       new DeletedRowCheck(content, matcher.get(), state, commit)
           .checkLoads(isReplacement || !copies.isEmpty());
+    } else if (hasLoadId) {
+      loads.values().forEach(copy -> checkUnlistedIds(state, copy));
     }
     checkNotCopied(
         table.schema(),
@@ -91,6 +94,22 @@ final class RevivalCheck {
       LoadCommitter.checkUpgraded(state, "reusing the ID of a load with deleted rows");
     }
     return commit;
+  }
+
+  /** Any ID may be a retry if {@code copy} lists none and a source is gone. */
+  private void checkUnlistedIds(CatalogState state, LoadRecord copy) {
+    SourceSummary summary = copy.removed() || copy.rowCount() == 0 ? null : copy.findSourceSummary();
+    String entries = summary == null || summary.loadKeys() != null ? null : summary.deletedEntries();
+    List<Match> matches =
+        entries == null || entries.isEmpty() ? List.of() : matcher.get().findEntryMatches(copy, entries);
+    if (!matches.isEmpty() && !SourceLoads.findSources(state, List.of(copy)).getFirst().hasAllTables()) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s had deleted rows in a table that was read by load \"%s\", whose load IDs are no longer known; %s",
+          matches.getFirst().file().name(),
+          copy.loadId(),
+          PossibleDuplicates.EXPIRY_REMEDY);
+    }
   }
 
   /** Returns the copies of other tables that know {@code loadId}. */
