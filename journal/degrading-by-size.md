@@ -76,6 +76,23 @@ for 50 s, with 2,200 connections, a 15 s client timeout and no loads. Three alte
 The changes were measured only together, and feef8fd0 has other work on speed too. The timeouts are a cost: more long statements are admitted and then get no core, where the scan limit had refused them.
 They use little CPU time. From the middle of each run on, failed statements had 10 to 14% of the queries' CPU time, against 16 to 18%.
 
+## On the half slice
+
+e2f13495 had the changes above. It ran once on 30 nodes at 600 queries/s, from a cold start with nothing learned, and **collapsed for 150 s**. Of 12,900 short queries in each 30 s, 10,931, 6,563, 3,845, 3,760, 3,824, 726 and 262 failed.
+The timeouts that had looked like a small cost were the cause. Long statements arrive at 170 a second, so those that wait 10 to 15 s hold all 2,200 connections, and 23,388 queries failed in the driver without one. One node had hidden
+that, perhaps because it refused so much at its scan limit.
+
+| Observation | Change |
+|---|---|
+| The slowest 1% failed after 10.8 s in node queues, with 13 CPU ms per node. | A group with over 64 scans on a broker that is refusing arrivals loses its statements that have waited 2 s plus 20 times their CPU time. The rule uses no estimate. |
+| A waiter for an identical statement would wait anew as its successor. | That wait counts. |
+| Minutes later, 5 to 7% of the long queries missed their limit while builds ran. Background work had 1.05 of 4 cores, although the longest statements left it 2, and the processes used 2.8. | Learning falls back to a quarter while the next of those statements has waited 2.5 s. |
+
+Neither change has been measured on more than one node. The first ran once on two storage cores, whose broker was itself overloaded, so that run shows only that the rule refuses statements. The second has only a unit test.
+
+Once the cluster had learned, none of 104,013 short queries failed while an erasure computed its deletions. During the purge 205 timed out.
+After 210 s of the cold start, ten indexes had 16 days in all. The order of builds was not changed.
+
 ## What stands in the way
 
 - **The first 20 s are lost to compilation.** Nearly every query misses in the first 10 s under both builds. No order helps while the short queries alone exceed the node, and the scan limit then still refuses them. A restarted node

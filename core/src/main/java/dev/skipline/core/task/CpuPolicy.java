@@ -47,6 +47,9 @@ final class CpuPolicy {
   /** Those of the aging levels leave one in this many to the builds of learned data. */
   static final int LEARNING_CORE_DIVISOR = 2;
 
+  /** While one of their next statements has waited this long, learning has the smaller share. */
+  static final long MAX_WAIT_FOR_LEARNING_NANOS = 2_500_000_000L;
+
   /** All levels but the first leave up to one core in this many to the JIT compiler. */
   static final int COMPILER_CORE_DIVISOR = 2;
 

@@ -506,6 +506,9 @@ public final class CpuScheduler {
         learningCount += entry.getValue() ? 1 : 0;
       }
     }
+    if (learningCount > 0 && queue.hasAgingEntryWaited(CpuPolicy.MAX_WAIT_FOR_LEARNING_NANOS)) {
+      learningCount = 0;
+    }
     return new ReservedCores(
         Math.min(compiler.countBusyThreads(nowNanos), coreCount / CpuPolicy.COMPILER_CORE_DIVISOR),
         Math.min(backgroundCount, divideCores(CpuPolicy.BACKGROUND_CORE_DIVISOR, nowNanos)),

@@ -154,6 +154,13 @@ final class RunQueue<T> {
     return entry;
   }
 
+  /** Returns whether the next statement of an aging level has waited {@code nanos} in all. */
+  boolean hasAgingEntryWaited(long nanos) {
+    return levels.subList(CpuPolicy.FIRST_AGING_LEVEL, levels.size()).stream()
+        .map(level -> level.entries.peek())
+        .anyMatch(entry -> entry != null && entry.account.getCpuWait().getNanos() >= nanos);
+  }
+
   private void forgetEntry(Entry<T> entry) {
     entry.account.addCpuDemand(-1, 0);
     size--;

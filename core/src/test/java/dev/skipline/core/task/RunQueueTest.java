@@ -167,6 +167,15 @@ class RunQueueTest {
   }
 
   @Test
+  void onlyTheWaitOfAnAgingLevelLowersTheShareOfLearning() {
+    addStatement("medium", 0, 50);
+    assertThat(queue.hasAgingEntryWaited(0)).isFalse();
+    addStatement("long", 0, 1000);
+    assertThat(queue.hasAgingEntryWaited(0)).isTrue();
+    assertThat(queue.hasAgingEntryWaited(Duration.ofHours(1).toNanos())).isFalse();
+  }
+
+  @Test
   void compilerCountsAsBusyOnlyWhileItsTimeGrows() {
     AtomicLong compilationMillis = new AtomicLong();
     CompilerMeter meter = new CompilerMeter(compilationMillis::get);
