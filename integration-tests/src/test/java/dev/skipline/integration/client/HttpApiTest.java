@@ -220,11 +220,16 @@ class HttpApiTest {
           .contains("\nprocess_cpu_seconds_total ", "\njvm_memory_used_bytes{");
     }
     postSql("SELECT 1 / 0");
-    assertThat(
-            sendRequest(
-                    buildRequest("broker-1", "/metrics")
-                        .header("Authorization", adminAuthorization))
-                .body())
+    HttpRequest.Builder brokerMetrics =
+        buildRequest("broker-1", "/metrics").header("Authorization", adminAuthorization);
+    // The counts of files are absent while the leader checks a node's inventory.
+    String body =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () -> sendRequest(brokerMetrics).body(),
+                text -> text.contains("\nskipline_unavailable_files "));
+    assertThat(body)
         .contains(
             "skipline_errors_total{sqlstate=\"22012\"}",
             "\nskipline_sessions ",
