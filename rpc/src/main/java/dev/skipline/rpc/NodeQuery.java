@@ -5,6 +5,7 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryHolder;
 import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.TaskContext;
+import dev.skipline.core.task.WorkloadGroup;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -67,6 +68,10 @@ final class NodeQuery implements MemoryHolder {
 
   boolean isNarrow() {
     return tasks.stream().allMatch(NodeTask::isNarrow);
+  }
+
+  boolean isInGroup(WorkloadGroup group) {
+    return tasks.stream().anyMatch(task -> task.getAccount().getGroup().equals(group));
   }
 
   Optional<ResourceAccount> findRunningAccount() {
