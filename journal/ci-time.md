@@ -132,3 +132,9 @@ The shortest differential batch ended last, since its classes had been measured 
 Lint spent 62 of its 296 CPU s in collections, and a larger heap changed nothing (59 s): 42 of its 44 full collections were caused by the code cache, which is small
 without C2. `.mvn/jvm.config` now raises the thresholds of the code cache and the metaspace. The first 75 s of a run then had no collection for the code cache.
 A whole run was not timed. The build's time did not change.
+
+## A cost of C1 on catalog members
+
+`BrokerMemoryTest` once failed with `40003` while it created 160 tables of 1,600 columns in one transaction: the catalog elected six times in 20 s. On a busy machine, that transaction caused
+three elections in each of two runs with the tests' C1-only members, and none in one run with the default compilers. With C1, GHASH and AES were 23 to 32% of a member's samples, since only C2 has their intrinsics.
+`SmallHeapCluster`'s members now have both compilers. The test's statements and assertions are unchanged. Large entries still share a connection with the heartbeats, which a slow network might show.

@@ -197,9 +197,6 @@ public final class BenchCommand implements Callable<Integer> {
         ConnectionPool connections = new ConnectionPool(urls, connectionCount, settings, timeout)) {
       ClusterMonitor monitor = new ClusterMonitor(monitorConnection, dataset, brokers.getTable());
       int loadCount = monitor.observeCluster().loadCount();
-      if (answerSampleCount == 0) {
-        monitor.allowDeletedRows();
-      }
       Mix workload =
           mixOptions.createMix(
               dataset,

@@ -23,7 +23,6 @@ final class ClusterMonitor {
   private final Dataset dataset;
   private final String table;
   private final AtomicInteger knownLoadCount = new AtomicInteger();
-  private volatile boolean allowsDeletedRows;
 
   /** The cluster's state at some instant after {@code startNanos} and {@code serverTime}. */
   record Observation(
@@ -52,11 +51,6 @@ final class ClusterMonitor {
     this.connections = connections;
     this.dataset = dataset;
     this.table = table;
-  }
-
-  /** Accepts any row count from now on. Later observations can then have too few loads. */
-  void allowDeletedRows() {
-    allowsDeletedRows = true;
   }
 
   /** Every statement sent from now on must see at least this many loads. */
@@ -95,16 +89,21 @@ final class ClusterMonitor {
           .computeIfAbsent(node.get(0), _ -> new HashMap<>())
           .put(node.get(1), Double.valueOf(node.get(2)));
     }
-    long rowCount =
-        Long.parseLong(
-            connections.executeSql("SELECT count(*) FROM " + table).getFirst().getFirst());
+    // Deleted rows count, so that a run can go on through a DELETE or an erasure.
+    String rowCountQuery =
+        """
+        SELECT count(*) + (
+          SELECT coalesce(sum(deleted_row_count), 0) FROM system.loads WHERE table_name = '%1$s')
+        FROM %1$s"""
+            .formatted(table);
+    long rowCount = Long.parseLong(connections.executeSql(rowCountQuery).getFirst().getFirst());
     int loadCount = 0;
     long remainingRows = rowCount;
     while (remainingRows > 0) {
       remainingRows -= dataset.getRowCount(loadCount++);
     }
     checkArgument(
-        (remainingRows == 0 || allowsDeletedRows) && loadCount > 0,
+        remainingRows == 0 && loadCount > 0,
         "table %s has %s rows, which is not the size of loads 0 to N of %s; pass the options that generated it",
         table,
         rowCount,

@@ -39,9 +39,15 @@ final class SmallHeapCluster implements AutoCloseable {
   }
 
   SmallHeapCluster(String brokerHeapSize) throws Exception {
+    // Only C2 has the AES-GCM intrinsics. Without them, a large entry delays the Raft heartbeats.
     nodes =
         TestCluster.start(
-            2, 1, "storage:-Xmx1g", "broker:-Xmx" + brokerHeapSize, "-XX:+ExitOnOutOfMemoryError");
+            2,
+            1,
+            "storage:-Xmx1g",
+            "broker:-Xmx" + brokerHeapSize,
+            "catalog:-XX:TieredStopAtLevel=4",
+            "-XX:+ExitOnOutOfMemoryError");
     nodes.executeSql(
         "CREATE TABLE numbers (id integer, bucket integer, label text) WITH (cluster_by = 'id')");
     loadRows("numbers", ROW_COUNT, id -> id + "," + id % 10 + ",row " + id);
