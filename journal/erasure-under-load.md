@@ -39,3 +39,24 @@ for days that the purge then rewrote. So the work is to give them less to do, no
 
 The questions, which one machine cannot answer because it has an eighth of the rows and subscribers and no network: at 600 queries/s on 30 nodes, do short queries now pass
 a cold start and an erasure, does the erasure complete and leave no trace, and what rate holds?
+
+Both passes had 30 storage nodes of 4 cores and 16 GB, four brokers of 8 cores, 2M rows an hour × 40 columns for 40 days (1.9 billion rows, 16M subscribers, three replicas), 2,200 connections,
+a load a minute and a 15 s client timeout. The machines are virtual, with tunnelled traffic, and lost 1 to 40% of their CPU to their hosts. Each row is one run.
+
+### First pass: e2f13495, the tuning templates
+
+The backfill took 401 s; half of the loaders ended at 300 s and 90% at 332 s. All nodes then restarted, so the first run had cold JVMs and nothing learned.
+
+| 600 queries/s | Short: failed; p99 per 30 s | Long: failed or over 10 s, per 30 s | Storage CPU ms per answer |
+|---|---|---|---|
+| From nothing learned, 210 s | 84%, 52%, 30%, 29%, 30%, 6%, 2% | 100% for 150 s, then 69% and 29% | 274 |
+| The next 120 s | 42 of 51,837; 1.2 to 5.5 s | 4.5 to 7.7% | 163 |
+| 240 s, with an erasure sent at 20 s that took 272 s to commit | 0 of 104,013; 279 to 894 ms | 0 to 1.2% for 90 s, then 3.4 to 5.6% | 144 |
+| 120 s of its purge | 205 of 51,570; 3.1 to 11.6 s | 6.8 to 10.1% | 140, with the next row |
+| The 30 s after the purge | 0 of 12,946; 650 ms | 0.5% | |
+
+No traffic ran between the last 50 s of the statement and the first 150 s of the purge. The erasure was complete 394 s after its commit. Afterwards 40 fresh queries equalled full scans.
+
+- **The cold start collapsed in the clients.** Long statements arrive at 170 a second, and waited up to 15 s, so they held all 2,200 connections. Of 50,870 failures, 23,388 found no idle connection.
+- **Learned data survived the erasure:** 107 index days and 1,365 rollup days before it, 67 and 1,278 just after its commit, and 87 and 1,561 after another 46 s.
+- **The purge did not yield enough.** Without traffic, it used 1.2 cores a node in rewrites, and about 0.7 more in transfers and tunnels, which the scheduler does not count.
