@@ -94,7 +94,8 @@ final class ClusterMonitor {
         """
         SELECT count(*) + (
           SELECT coalesce(sum(deleted_row_count), 0) FROM system.loads WHERE table_name = '%1$s')
-        FROM %1$s"""
+        FROM %1$s\
+        """
             .formatted(table);
     long rowCount = Long.parseLong(connections.executeSql(rowCountQuery).getFirst().getFirst());
     int loadCount = 0;
