@@ -565,19 +565,24 @@ class RevivalTest {
   void stagedFileRevivesNoRow() throws Exception {
     String source = createTable();
     assertThat(sendLoad(source, Request.of(Route.COPY, List.of(FIRST), "s"))).isEqualTo(SUCCESS);
-    String copying = "SET skipline.load_id = 'd'; SET skipline.replace_load_id = '%s'; INSERT INTO %s TABLE %s";
+    String copying =
+        "SET skipline.load_id = 'd'; SET skipline.replace_load_id = '%s'; INSERT INTO %s TABLE %s";
 
     String swapped = createTable();
     cluster.executeSql(copying.formatted("", swapped, source));
     cluster.executeSql("DELETE FROM " + swapped + " WHERE id = 7");
     swapTable(swapped, Swap.PURGING_SOURCE);
-    assertThat(KnownIssues.findSqlState(() -> cluster.executeSql(copying.formatted("", swapped, source))))
+    assertThat(
+            KnownIssues.findSqlState(
+                () -> cluster.executeSql(copying.formatted("", swapped, source))))
         .isIn("23505", "55000");
 
     String replaced = createTable();
     assertThat(sendLoad(replaced, Request.of(Route.COPY, List.of(FIRST), "c"))).isEqualTo(SUCCESS);
     cluster.executeSql("DELETE FROM " + replaced + " WHERE id = 7");
-    assertThat(KnownIssues.findSqlState(() -> cluster.executeSql(copying.formatted("c", replaced, source))))
+    assertThat(
+            KnownIssues.findSqlState(
+                () -> cluster.executeSql(copying.formatted("c", replaced, source))))
         .isEqualTo("55000");
     // A copy of the table itself has no deleted row.
     cluster.executeSql("CREATE TABLE %1$s_saved AS TABLE %1$s".formatted(replaced));

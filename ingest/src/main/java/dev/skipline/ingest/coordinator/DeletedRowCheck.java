@@ -1,16 +1,14 @@
 package dev.skipline.ingest.coordinator;
 
-import static java.util.Objects.requireNonNullElse;
-import dev.skipline.catalog.state.LoadedFiles;
-import java.util.Collections;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.LoadedFiles.Coverage;
 import dev.skipline.catalog.state.OverwriteRules;
 import dev.skipline.catalog.state.RangeOverwrite;
@@ -21,6 +19,8 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.coordinator.FileMatcher.Match;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

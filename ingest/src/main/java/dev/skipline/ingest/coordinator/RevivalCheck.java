@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.state.SourceSummary;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -11,6 +10,7 @@ import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.LoadedFiles.Coverage;
+import dev.skipline.catalog.state.SourceSummary;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
@@ -98,11 +98,16 @@ final class RevivalCheck {
 
   /** Any ID may be a retry if {@code copy} lists none and a source is gone. */
   private void checkUnlistedIds(CatalogState state, LoadRecord copy) {
-    SourceSummary summary = copy.removed() || copy.rowCount() == 0 ? null : copy.findSourceSummary();
-    String entries = summary == null || summary.loadKeys() != null ? null : summary.deletedEntries();
+    SourceSummary summary =
+        copy.removed() || copy.rowCount() == 0 ? null : copy.findSourceSummary();
+    String entries =
+        summary == null || summary.loadKeys() != null ? null : summary.deletedEntries();
     List<Match> matches =
-        entries == null || entries.isEmpty() ? List.of() : matcher.get().findEntryMatches(copy, entries);
-    if (!matches.isEmpty() && !SourceLoads.findSources(state, List.of(copy)).getFirst().hasAllTables()) {
+        entries == null || entries.isEmpty()
+            ? List.of()
+            : matcher.get().findEntryMatches(copy, entries);
+    if (!matches.isEmpty()
+        && !SourceLoads.findSources(state, List.of(copy)).getFirst().hasAllTables()) {
       throw SqlException.of(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "%s had deleted rows in a table that was read by load \"%s\", whose load IDs are no longer known; %s",
@@ -121,7 +126,8 @@ final class RevivalCheck {
     // Queries may copy the loads of one table in turn, each under its own ID.
     List<LoadRecord> loads =
         state.getLoads(tableId).values().stream()
-            .filter(load -> sourceIds.isEmpty() || !load.listSourceTableIds().containsAll(sourceIds))
+            .filter(
+                load -> sourceIds.isEmpty() || !load.listSourceTableIds().containsAll(sourceIds))
             .toList();
     return SourceSummaries.findCopiesOfLoad(state, loads, loadId);
   }
