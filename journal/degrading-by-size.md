@@ -32,7 +32,7 @@ on c cores, beside which the compiler got little and builds almost nothing. The 
 
 The claims were a surprise. In two of four runs of 906d618a the cluster did not recover: most statements waited 15 s for the shared cache while the storage node idled,
 and in the run with a thread dump, one event loop of the broker had used 44 CPU s. The first guess was an endless loop. That the cause is the quadratic search comes from the code and not from a profile. It did not recur in
-the two runs after the change, but those had a lower rate.
+the three runs after the change, but those had a lower rate.
 
 ## Sizes
 
@@ -74,7 +74,7 @@ for 50 s, with 2,200 connections, a 15 s client timeout and no loads. Three alte
 | **Client timeouts,** of about 30,000 queries | | 315, 294, 230 | **597, 426, 443** |
 
 The changes were measured only together, and feef8fd0 has other work on speed too. The timeouts are a cost: more long statements are admitted and then get no core, where the scan limit had refused them.
-They use little CPU time. From the middle of each run on, failed statements had 10 to 14% of the queries' CPU time, against 16 to 18%.
+They use little CPU time. From the middle of each run on, failed statements had 11 to 14% of the queries' CPU time, against 16 to 18%.
 
 ## On the half slice
 
