@@ -278,3 +278,18 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N414 | [fixed](bugs/N414-temporary-load-seems-concurrent.md); V19's fix had caused it | ConflictTest | the tester's | none |
 | Uncounted admission wait (CI) | [fixed](bugs/short-admission-wait-not-counted.md) | StageAdmissionTest | none | none |
 | RouterTest, ReadFailureTest, LookupScaleTest (CI) | tests corrected: [router](bugs/router-test-omits-slow-nodes.md), [retry](bugs/J9-retries-in-routing-tests.md), [cold reads](bugs/lookup-scale-test-finds-cached-files.md) | the same | none | |
+
+These later rows replace earlier ones of the same ID.
+
+| ID | State | Test | Case | Cost |
+|---|---|---|---|---|
+| V17 | fixed but for the cases under Open | RevivalTest, CompatibilityTest, BackupStateTest | not rerun | up to 1.5 MiB per copy; a large swapped table with deleted rows refuses overwrites of the copied days once its source is purged |
+| V14 | retries fixed; a batch in autocommit is still not atomic | RequestOutcomeTest.retryOfBatchInSmallPagesDoublesNoRow | not rerun | after a retried INSERT, a load without an ID needs RESET skipline.load_id |
+| V18 | fixed | RevivalTest.lateRetryOfLargeQueryDoesNotUndoLaterReplacement | not rerun | 32 bytes per large query |
+| V20 | fixed for padded numbers | RevivalTest.paddedPartitionValueOfEarlierReleaseIsRecognized | not rerun | more hashes per partitioned file in tables with loads of 0.2.0 or copies |
+| V8 | records of expired loads are freed | CommandAdmissionTest, RevivalTest.resendRevivesNoRowAfterItsLoadRecordHasExpired | not rerun | those days load only by COPY or INSERT without an ID |
+| N403 | fixed, unless the catalog leader is of 0.2.0 | CommandAdmissionTest.expiryKeepsTheFirstDayOfARaisedRetention | not rerun | an expiry is applied twice before finalize-upgrade |
+| [read-only](bugs/read-only-default-changes-its-request.md) | fixed | RequestOutcomeTest.defaultAccessModeAppliesFromTheNextRequest | none | none |
+| V37 (limits) | partly fixed: [long statements filled the limits](bugs/V37-long-statements-fill-limits.md) | `ScanExecutorTest`, `TaskAdmissionTest`, `MemoryQueueTest`, `AdmissionTest` | none | Under sustained overload, some long statements are refused after 2 s that would have ended in time |
+| V37 (erasure), L4 | partly fixed: [a DELETE discarded learned parts](bugs/V37-L4-delete-discards-learned-parts.md) | `LearningTest.deletesAndErasuresKeepLearnedPartsCurrent`, `DeletionEditorTest` | none | A `DELETE` takes as long as the builds of its days' learned rollups |
+| N301 (reopened) | [fixed](bugs/N301-cost-reveals-hidden-rows.md) | AccessControlTest (seen failing) | the tester's passes | other tables of such a statement count in full |

@@ -15,3 +15,6 @@ and the static maps are keyed by types, function names, time zones or data direc
 **Test.** `RollupMatcherTest.matcherRetainsNoKeyAfterItsUse` failed without the fix. The case is `time_bucket_cache_leaks_broker_heap`.
 
 **Cost.** One analysis of each rollup key per garbage collection; not measured.
+
+**A million queries.** A model, as a tester, sent 1,000,000 distinct aggregate queries to 46f3c488, with one catalog member and one storage node. The broker's live heap was 31 MiB at first, 313 MiB after 200,000,
+and 307 MiB from 300,000 to the end. The leader's stayed between 24 and 28 MiB, with about 2,000 templates. No rollup was learned in that run.
