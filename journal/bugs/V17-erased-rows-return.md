@@ -64,7 +64,7 @@ a replacing or overwriting file within the sources' times. An ID of a source is 
 | Keep a purged table's records while a copy names it | It covers neither temporary tables nor backups, and dropping a table would no longer free its records. |
 | Refuse a source's ID on any day | A copy of the old days, followed by the newer files under their old IDs, is a usual migration. |
 
-**The four leads.** Each follows from the code.
+**The four leads.** All but the third were reproduced on processes before the fix, and are refused after it. The third was found in the code, and has only a unit test.
 
 | Lead | Cause | Fix and test |
 |---|---|---|
@@ -90,4 +90,4 @@ An erasure asks for every load whether it lacks a day, by a linear search of eac
 against a limit of 3 s. The search is now binary.
 
 **Remaining.** Nothing shows a `DELETE` in a load that 0.2.0 itself has replaced under the same ID, or the sources of a copy made before `finalize-upgrade`. A copy that both filters several loads and
-shifts their times is compared only while it is replaced or overwritten. Once the sources are gone, a copy without the list of IDs accepts a plain retry under one of them, unless it lists the file as having deleted rows (`retryDoublesNoRowOfACopyWithoutAListOfIds` is an expected failure).
+shifts their times is compared only while it is replaced or overwritten. A copy does not know the days whose load records had expired in its source. Once the sources are gone, a copy without the list of IDs accepts a plain retry under one of them, unless it lists the file as having deleted rows (`retryDoublesNoRowOfACopyWithoutAListOfIds` is an expected failure).

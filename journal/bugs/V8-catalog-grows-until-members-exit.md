@@ -53,3 +53,4 @@ A record can expire between the broker's finding that a load repeats it and the 
 **Tests.** `CommandAdmissionTest.tableWithRetentionOutlivesTheLimitOnRecords` loads ten times the limit. `RevivalTest.resendRevivesNoRowAfterItsLoadRecordHasExpired` has the four routes.
 
 **Cost.** Days whose records have expired load only by `COPY` or `INSERT` without an ID. A file that has only stray rows of such a load is no longer recognized, and a copy of the table does not know those days.
+If such a load has rows of a future day, that day refuses new files without an ID. A model, as a tester, reached the limit on processes, and saw loads resume.
