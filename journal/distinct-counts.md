@@ -58,8 +58,29 @@ narrow offsets for small sets of numbers, and numeric strings as words in scatte
 - `LongBlocks` from 96 values a block made 100,000 values in a range of 60 million exceed the 3 MiB that `GroupValuesTest` allows, because they first became runs.
 - Small sets alone made 3,000 and 50,000 groups no faster (179 and 164 against 138 and 147 for phone numbers). Scattering the strings was their cost.
 - Before an upgrade is finalized, a node turns its words back into strings. With real bucket sizes, one large group then exceeded a node's 819 MiB where 906d618a had not.
+  A task now keeps a sole group in its table, since sub-buckets cannot divide it, and the query succeeds.
 
 ## Results
+
+Three alternating runs on the shared machine above, at a load average of 50 to 65: CPU ns per row, the better of two executions in newly started processes. The answers were equal.
+The newer build also has that day's other speed work, which includes faster key tables for many groups.
+
+| Distinct values, beside a sum | 906d618a | 57ae170e |
+|---|---|---|
+| 16 hexadecimal digits, 12 groups | 251, 320, 411 | 80, 87, 68 |
+| UUID, 12 groups | 419, 562, 660 | 120, 130, 162 |
+| E-mail address, 12 groups | 528, 512, 538 | 306, 205, 498 |
+| Phone number, 12 groups | 92, 103, 118 | 64, 62, 48 |
+| Phone number, 3,000 groups | 208, 193, 215 | 78, 69, 129 |
+| Phone number, 11 million groups | 819, 850, 966 | 283, 275, 444 |
+| 15 digits, 12 groups | 58, 96, 85 | 134, 104, 66 |
+| Dense integers, 12 groups | 56, 66, 77 | 108, 75, 48 |
+
+The last two queries ran first, while the JIT compiler was busy, and were mostly worse. With twelve executions, in two alternations, their best were 81 and 81 against 80 and 77 for digits,
+and 42 and 62 against 51 and 37 for integers. So **they gain nothing here**, and the step from 124 to 84 above was probably noise. Their groups have 14 MB at most, and four nodes have eight cores.
+The effect of shares on 30 nodes, where cause 2 applies, was not measured.
+
+Before an upgrade is finalized, one run took 332 ns for hexadecimal digits, 309 for UUIDs, 441 for addresses, and 335 for hexadecimal digits in 50,000 groups.
 
 ## What stands in the way
 
@@ -78,4 +99,6 @@ No other method has over 2%. Not built:
 
 - Removing the duplicates among a node's threads and days before sending. By these shares, it pays from about 1.5 rows per value, and saves a fifth at 2.5.
 - Free text is sent uncompressed, with its padding: 35 bytes for an address that is stored in 15.
+- With shares, the broker holds every group while it adds the counts. Their limit ignores its free memory. A test with a broker heap of 420 MB, one huge group and 368,000 small ones failed with 53200
+  in two of three runs; the cause is unconfirmed, and 906d618a fails likewise on similar queries.
 - Percentiles were measured and not changed: 13 to 22 ns for a narrow range in few groups, and 67 to 142 for a wide range or thousands of groups.
