@@ -4,6 +4,7 @@
 import argparse
 import csv
 import io
+import json
 import os
 import random
 import re
@@ -33,6 +34,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--days", type=int, default=25)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=int, default=300)
+    parser.add_argument("--connections", type=int, default=2200)
     parser.add_argument("--warmup", type=int, default=20, help="seconds")
     parser.add_argument("--duration", type=int, default=120, help="seconds of traffic")
     parser.add_argument("--window", type=int, default=30, help="seconds per reported line")
@@ -72,9 +74,24 @@ class Rehearsal:
             "--jvm-option=storage:-XX:ActiveProcessorCount=4",
             f"--jvm-option=storage:-Xmx{self.options.heap}",
             f"--jvm-option=broker:-Xmx{self.options.heap}",
+            "--jvm-option=broker:-XX:ActiveProcessorCount=8",
             "--jvm-option=catalog:-Xmx1g",
         )
         os.environ["SKIPLINE_URL"] = self.run_on_cluster("cluster", "url").strip()
+
+    def pin_nodes(self) -> None:
+        """Gives each storage node 4 cores, and the other processes the rest, if 8 or more remain."""
+        cores = sorted(os.sched_getaffinity(0))
+        other_cores = cores[4 * self.options.storage_nodes :]
+        if len(other_cores) < 8:
+            return
+        for node in json.loads(self.run_on_cluster("cluster", "status", "--json"))["nodes"]:
+            node_cores = other_cores
+            if node["role"] == "storage":
+                node_cores, cores = cores[:4], cores[4:]
+            core_list = ",".join(map(str, node_cores))
+            run_command("taskset", "--all-tasks", "--cpu-list", "--pid", core_list, node["pid"])
+        os.sched_setaffinity(0, other_cores)
 
     def query_rows(self, *statements: str) -> list[list[str]]:
         commands = [f"--command={statement}" for statement in statements]
@@ -86,6 +103,7 @@ class Rehearsal:
         command = [self.options.client_launcher, "bench", *self.dataset, "--mix=blend"]
         command += [f"--rate={self.options.rate}", f"--duration={self.options.duration}"]
         command += [f"--warmup={warmup_seconds}", "--timeout=15", "--verify=0"]
+        command += [f"--connections={self.options.connections}"]
         command += ["--load-interval=0", f"--timeline={self.timeline_file}"]
         with open(self.options.directory / "bench.log", "wb") as log:
             return subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
@@ -124,6 +142,7 @@ class Rehearsal:
     def measure_erasure(self) -> bool:
         self.start_cluster()
         self.run_on_cluster("admin", "finalize-upgrade")
+        self.pin_nodes()
         rows = self.query_rows(
             "SELECT DISTINCT subscriber_id FROM calls WHERE start_time < '2026-10-01 02:00Z'"
         )
@@ -177,7 +196,7 @@ def format_latencies(queries: list[dict[str, str]]) -> str:
     texts = []
     for name, is_long in [("short", False), ("long", True)]:
         selected = [
-            query for query in queries if (query["label"].split(".")[-1] in LONG_CLASSES) == is_long
+            query for query in queries if (query["label"].split(".")[1] in LONG_CLASSES) == is_long
         ]
         millis = sorted(float(query["latency_ms"]) for query in selected) or [0]
         failed_count = sum(1 for query in selected if query["error"])
