@@ -80,7 +80,7 @@ class Rehearsal:
         os.environ["SKIPLINE_URL"] = self.run_on_cluster("cluster", "url").strip()
 
     def pin_nodes(self) -> None:
-        """Gives each storage node 4 cores, and the other processes the rest, if 8 or more remain."""
+        """Gives each storage node 4 cores, and other processes the rest, if at least 8 remain."""
         cores = sorted(os.sched_getaffinity(0))
         other_cores = cores[4 * self.options.storage_nodes :]
         if len(other_cores) < 8:
