@@ -400,10 +400,9 @@ class LearningTest {
     for (String condition : conditions) {
       executeSql(connection, "DELETE FROM events WHERE " + condition);
       for (String template : templates) {
-        assertThat(usesLearnedProjection(template.formatted(0)))
-            .as("%s after %s", template, condition)
-            .isTrue();
+        assertThat(isLearned(template.formatted(0))).as("%s: %s", condition, template).isTrue();
       }
+      assertThat(queryRows(connection, LEARNED_PARTS + " AND deleted_row_count > 0")).isNotEmpty();
       verifyQueries(templates);
     }
     executeSql(connection, "COMMIT");

@@ -48,7 +48,7 @@ final class IndexEntryFinder {
   private static final long VALUE_BYTES = 48;
 
   private final List<Part> parts;
-  private final boolean storesAllRows;
+  private final Projection.Index index;
 
   /** The stored columns; the first key is the first. */
   private final List<Column> columns;
@@ -63,7 +63,7 @@ final class IndexEntryFinder {
   /** {@code parts} are those of {@code index} that name a load of the deleted rows. */
   IndexEntryFinder(TableSchema schema, Projection.Index index, List<Part> parts) {
     this.parts = parts;
-    storesAllRows = index.storesAllRows();
+    this.index = index;
     columns =
         Stream.concat(
                 Stream.of(index.keyColumnIds().getFirst()),
@@ -111,16 +111,16 @@ final class IndexEntryFinder {
       RowMatcher matcher, Function<Part, DeletionVector> getVector, MemoryBudget memory) {
     Map<StoredFile, RowMatcher.MatchRequest> requests = new HashMap<>();
     for (Part part : parts) {
-      for (int index = 0; index < part.segments().size(); index++) {
-        List<List<@Nullable Object>> candidates = listCandidates(part, index);
+      for (int segmentIndex = 0; segmentIndex < part.segments().size(); segmentIndex++) {
+        List<List<@Nullable Object>> candidates = listCandidates(part, segmentIndex);
         if (!candidates.isEmpty()) {
-          StoredFile segment = part.segments().get(index);
+          StoredFile segment = part.segments().get(segmentIndex);
           requests.put(
               segment,
               new RowMatcher.MatchRequest(
                   segment.id(),
                   null,
-                  getVector.apply(part).getRows(part, index),
+                  getVector.apply(part).getRows(part, segmentIndex),
                   createSelector(candidates),
                   columns));
         }
@@ -146,7 +146,7 @@ final class IndexEntryFinder {
     }
     // An index that omits NULL keys still has a few of those rows, which are hidden like others.
     if (entries.elementSet().stream()
-        .anyMatch(entry -> storesAllRows || entry.getFirst() != null)) {
+        .anyMatch(entry -> index.storesAllRows() || entry.getFirst() != null)) {
       LOGGER.debug(
           "Index {} lacks {} entries of day {}, and is built again",
           parts.getFirst().projectionId(),
@@ -170,18 +170,23 @@ final class IndexEntryFinder {
     return candidates;
   }
 
-  /** Selects the rows that have some candidate's value in each column. */
+  /**
+   * Selects the rows that have some candidate's value in each key and locator column. Value sets of
+   * the included columns would seldom exclude a further row, and cost more than all the rest.
+   */
   private RowSelector createSelector(List<List<@Nullable Object>> candidates) {
     return RowSelector.ofFilter(
         Filter.allOf(
             IntStream.range(0, columns.size())
-                .<Filter>mapToObj(index ->
+                .filter(column ->
+                    column == 0 || !index.includedColumnIds().contains(columns.get(column).id()))
+                .<Filter>mapToObj(column ->
                     new Filter.InDomain(
-                        columns.get(index).toReference(),
+                        columns.get(column).toReference(),
                         Domain.ofValues(
-                            columns.get(index).type(),
+                            columns.get(column).type(),
                             candidates.stream()
-                                .<@Nullable Object>map(entry -> entry.get(index))
+                                .<@Nullable Object>map(entry -> entry.get(column))
                                 .toList())))
                 .toList()));
   }
