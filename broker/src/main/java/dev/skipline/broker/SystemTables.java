@@ -9,6 +9,7 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.LoadExpiry;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.OverwriteHistory;
@@ -352,6 +353,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
     return state.tables().values().stream()
         .flatMap(table ->
             state.getLoads(table.schema().id()).values().stream()
+                .filter(load -> !load.loadId().equals(LoadExpiry.RANGE_LOAD_ID))
                 .map(load -> new LoadRow(table, load)));
   }
 

@@ -22,6 +22,7 @@ import dev.skipline.server.node.Role;
 import dev.skipline.storage.part.Table;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -94,6 +95,19 @@ final class CompatibilityCommands {
           schema + "/refusal",
           new CatalogCommand.RefuseRequest(SqlState.PROGRAM_LIMIT_EXCEEDED, "archived refusal"));
       assertCommands(readState(catalog), schema);
+    }
+  }
+
+  /** Submits what the leader does at the limit on load records. */
+  static void expireLoadRecords(TestCluster cluster, String table, LocalDate lastDay)
+      throws Exception {
+    long tableId = Long.parseLong(cluster.queryRows("SELECT table_id('" + table + "')").getFirst());
+    CatalogAccess access = cluster.getLocalCluster().getCatalogAccess();
+    try (RpcClient rpc = new RpcClient(access.readClusterSecret());
+        CatalogClient catalog = new CatalogClient(rpc, access.listMembers())) {
+      catalog.submitCommand(
+          new CatalogCommand.ChangeSchema(
+              new SchemaChange.ExpireLoadRecords(tableId, (int) lastDay.toEpochDay())));
     }
   }
 

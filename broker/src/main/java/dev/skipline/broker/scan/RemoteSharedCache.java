@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,51 +50,53 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
 
   private CachedValues sendLookup(
       int partition, CacheKeys keys, Duration timeout, QueryContext context) {
+    return context.awaitResult(
+        startLookup(partition, keys, timeout, context), ElapsedTime.Wait.SHARED_RESULT);
+  }
+
+  private CompletableFuture<CachedValues> startLookup(
+      int partition, CacheKeys keys, Duration timeout, QueryContext context) {
     CachedValues miss = new CachedValues(Map.of());
     RoutedNode node = router.findCacheNode(partition);
     if (node == null) {
-      return miss;
+      return CompletableFuture.completedFuture(miss);
     }
     context.getStatistics().addContactedNode(node.getId());
-    return context.awaitResult(
-        router
-            .getClient()
-            .callTask(
-                node.getAddress(),
-                TaskRequest.encode(ReadProtocol.FETCH_CACHED, keys),
-                context.createTaskContext(),
-                timeout)
-            .exceptionally(_ -> miss),
-        ElapsedTime.Wait.SHARED_RESULT);
+    return router
+        .getClient()
+        .callTask(
+            node.getAddress(),
+            TaskRequest.encode(ReadProtocol.FETCH_CACHED, keys),
+            context.createTaskContext(),
+            timeout)
+        .exceptionally(_ -> miss);
   }
 
   @Override
   public void storeValues(int partition, Map<String, byte[]> values) {
-    sendUnawaited(partition, ReadProtocol.STORE_CACHED, new CachedValues(values));
+    var _ = sendUnawaited(partition, ReadProtocol.STORE_CACHED, new CachedValues(values));
   }
 
-  private <Q> void sendUnawaited(int partition, RpcMethod<Q, ?> method, Q request) {
+  private <Q> CompletableFuture<?> sendUnawaited(int partition, RpcMethod<Q, ?> method, Q request) {
     RoutedNode node = router.findCacheNode(partition);
-    if (node != null) {
-      var _ =
-          router
-              .getClient()
-              .callTask(
-                  node.getAddress(),
-                  TaskRequest.encode(method, request),
-                  new TaskContext(
-                      ThreadLocalRandom.current().nextLong(),
-                      WorkloadGroup.DEFAULT,
-                      STORE_TIMEOUT.toMillis(),
-                      SemanticsVersion.CURRENT),
-                  STORE_TIMEOUT);
-    }
+    return node == null
+        ? CompletableFuture.completedFuture(false)
+        : router
+            .getClient()
+            .callTask(
+                node.getAddress(),
+                TaskRequest.encode(method, request),
+                new TaskContext(
+                    ThreadLocalRandom.current().nextLong(),
+                    WorkloadGroup.DEFAULT,
+                    STORE_TIMEOUT.toMillis(),
+                    SemanticsVersion.CURRENT),
+                STORE_TIMEOUT);
   }
 
   @Override
   public Claim claimValue(String key, QueryContext context) {
-    CacheKeys request =
-        new CacheKeys(List.of(key), ThreadLocalRandom.current().nextLong() | 1, false);
+    CacheKeys request = createClaimRequest(key);
     long endNanos = System.nanoTime() + MAX_CLAIM_WAIT.toNanos();
     CachedValues reply;
     do {
@@ -102,6 +105,22 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
     RemoteClaim claim = new RemoteClaim(request, reply.values().get(key));
     claim.scheduleRenewal();
     return claim;
+  }
+
+  @Override
+  public Claim startClaim(String key, QueryContext context, Consumer<Boolean> hitListener) {
+    CacheKeys request = createClaimRequest(key);
+    var _ =
+        startLookup(key.hashCode(), request, claimTimeout, context)
+            .thenApply(reply -> reply.isClaimed() || !reply.values().isEmpty())
+            .thenAccept(hitListener);
+    RemoteClaim claim = new RemoteClaim(request, null);
+    claim.scheduleRenewal();
+    return claim;
+  }
+
+  private static CacheKeys createClaimRequest(String key) {
+    return new CacheKeys(List.of(key), ThreadLocalRandom.current().nextLong() | 1, false);
   }
 
   private final class RemoteClaim implements Claim {
@@ -123,11 +142,15 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
       }
     }
 
-    /** The monitor keeps a renewal from following the end of the claim. */
+    /**
+     * The monitor keeps a renewal from following the end of the claim. Each waits for the answer to
+     * the previous one, or a slow node would get an unbounded queue of them.
+     */
     private synchronized void renewClaim() {
       if (!hasEnded) {
-        sendUnawaited(key.hashCode(), ReadProtocol.FETCH_CACHED, request);
-        scheduleRenewal();
+        var _ =
+            sendUnawaited(key.hashCode(), ReadProtocol.FETCH_CACHED, request)
+                .whenComplete((_, _) -> scheduleRenewal());
       }
     }
 
@@ -146,10 +169,11 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
     @Override
     public void close() {
       if (endClaim()) {
-        sendUnawaited(
-            key.hashCode(),
-            ReadProtocol.FETCH_CACHED,
-            new CacheKeys(request.keys(), request.claimId(), true));
+        var _ =
+            sendUnawaited(
+                key.hashCode(),
+                ReadProtocol.FETCH_CACHED,
+                new CacheKeys(request.keys(), request.claimId(), true));
       }
     }
 

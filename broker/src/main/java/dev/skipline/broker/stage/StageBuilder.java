@@ -11,6 +11,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.exchange.Fragment;
+import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.operator.PlanExecutor;
 import dev.skipline.engine.plan.Plan;
@@ -207,17 +208,18 @@ public final class StageBuilder {
   }
 
   private Stage createGroupsStage(Plan.RemoteScan scan) {
-    ScanOutput.Groups groups = (ScanOutput.Groups) scan.output();
     if (scannedGroups.get(scan) instanceof KeyedGroups keyed && keyed.consumer == null) {
       scannedGroups.remove(scan);
       return keyed.stage;
     }
     if (scannedGroups.get(scan) instanceof RemotePartials partials
-        && partials.getStream() instanceof DistributedScan stream
-        && !stream.splitsByValue(groups)) {
-      scannedGroups.remove(scan);
-      return ScanStage.ofPartials(
-          context, stream, partials.getQuery(), partials.takeBrokerPartials());
+        && partials.getStream() instanceof DistributedScan stream) {
+      GroupMerge merge = ScanStage.planMerge(context, stream, partials.getQuery());
+      // Only the broker can add the counts of a split by value.
+      if (merge.valueBucketCount() == 0) {
+        scannedGroups.remove(scan);
+        return ScanStage.ofPartials(context, stream, merge, partials.takeBrokerPartials());
+      }
     }
     return new BrokerStage(context, () -> openLeaf(scan), scan.outputs(), partitionGroups(scan));
   }

@@ -96,6 +96,12 @@ public final class Transaction {
   /** The settings of the previous transaction's load, if that may be the first part of a batch. */
   private @Nullable LoadSettings splitBatch;
 
+  /**
+   * The tables into which an implicit transaction has retried an INSERT since the load ID was last
+   * set. The earlier attempt may have committed the rest of its batch too.
+   */
+  private final Set<Long> retriedTableIds = new HashSet<>();
+
   private @Nullable Instant startTime;
 
   /** Whether a statement has taken a snapshot. */
@@ -358,6 +364,10 @@ public final class Transaction {
     }
     if (setting == Setting.LOAD_ID) {
       splitBatch = null;
+      retriedTableIds.clear();
+    }
+    if (setting == Setting.DEFAULT_TRANSACTION_READ_ONLY) {
+      pinAccessMode();
     }
     boolean lasts =
         !local
@@ -373,7 +383,16 @@ public final class Transaction {
             settings.effectiveGuard.recordAssignment(setting, newValue));
   }
 
+  /** Keeps a change of the default from applying to this transaction, even an implicit one. */
+  private void pinAccessMode() {
+    setValue(
+        Setting.TRANSACTION_READ_ONLY,
+        settings.effective.getValue(Setting.TRANSACTION_READ_ONLY),
+        true);
+  }
+
   public void resetSettings() {
+    retriedTableIds.clear();
     settings =
         new SettingState(
             defaults,
@@ -402,10 +421,7 @@ public final class Transaction {
 
   public void beginBlock() {
     // A later change of a default applies to the next transaction.
-    setValue(
-        Setting.TRANSACTION_READ_ONLY,
-        settings.effective.getValue(Setting.TRANSACTION_READ_ONLY),
-        true);
+    pinAccessMode();
     if (snapshot == null) {
       setValue(
           Setting.TRANSACTION_ISOLATION,
@@ -431,15 +447,18 @@ public final class Transaction {
    */
   public TableLoad joinLoad(TableSchema table, List<Column> columns, Settings statementSettings) {
     LoadSettings loadSettings = LoadSettings.of(statementSettings);
-    checkNotSplitBatch();
+    checkNotSplitBatch(table, loadSettings);
     settings.effectiveGuard.checkLoad(loadSettings);
     return changes.joinLoad(table, columns, loadSettings);
   }
 
   /** The rest of a batch would lack its load settings, so a retry would add those rows again. */
-  private void checkNotSplitBatch() {
-    if (splitBatch != null && status == TransactionStatus.IDLE) {
-      attemptedLoad = splitBatch;
+  private void checkNotSplitBatch(TableSchema table, LoadSettings loadSettings) {
+    boolean followsRetry = loadSettings.loadId() == null && retriedTableIds.contains(table.id());
+    if (status == TransactionStatus.IDLE && (splitBatch != null || followsRetry)) {
+      if (splitBatch != null) {
+        attemptedLoad = splitBatch;
+      }
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the driver seems to have split a batch: its first part has committed as a load and used up the load settings; drop or replace that load and send the batch with autocommit off, or RESET skipline.load_id before another load");
@@ -459,10 +478,11 @@ public final class Transaction {
     List<LoadSettings> loads = changes.listLoadSettings();
     splitBatch = null;
     if (keepsSettings && !loads.isEmpty()) {
-      if (status == TransactionStatus.IDLE
-          && !loads.getLast().values().isEmpty()
-          && SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount())) {
-        splitBatch = loads.getLast();
+      if (status == TransactionStatus.IDLE && !loads.getLast().values().isEmpty()) {
+        retriedTableIds.addAll(changes.collectRetriedTableIds());
+        if (SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount())) {
+          splitBatch = loads.getLast();
+        }
       }
       defaults = LoadSettings.clearValues(defaults, LoadSettings.EMPTY);
       committed = settings;

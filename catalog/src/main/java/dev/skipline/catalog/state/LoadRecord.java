@@ -210,6 +210,56 @@ public record LoadRecord(
     return files == null ? List.of() : requireNonNullElse(files.sourceTableIds(), List.of());
   }
 
+  /** Returns null unless its queries have read tables. */
+  public @Nullable SourceSummary findSourceSummary() {
+    return files == null || files.sourceTableIds() == null
+        ? null
+        : requireNonNullElse(files.sourceSummary(), SourceSummary.UNKNOWN);
+  }
+
+  /**
+   * Returns the earlier loads with its ID that have read tables, as one removed load without own
+   * entries; null if there is none.
+   */
+  public @Nullable LoadRecord describeSupersededCopies() {
+    LoadedFiles.Copies copies = files == null ? null : files.supersededCopies();
+    if (copies == null) {
+      return null;
+    }
+    SourceSummary summary = copies.summary();
+    return new LoadRecord(
+        loadId,
+        0,
+        LoadDigests.sumDigests(List.of()),
+        loadVersion,
+        Long.MAX_VALUE,
+        0,
+        commitTimeMillis,
+        List.of(),
+        true,
+        0,
+        List.of(),
+        false,
+        null,
+        new LoadOrigin(null, summary.firstTime(), summary.lastTime(), 0, ""),
+        0,
+        null,
+        List.of(),
+        Map.of(),
+        LoadedFiles.of(List.of(), LoadedFiles.Coverage.ALL_FILES, copies.sourceTableIds(), null)
+            .withQueries(summary, null),
+        supersedesDeletedRows()
+            ? OverwriteHistory.EMPTY.recordDeletion(0, 0, List.of(), Set.of())
+            : null);
+  }
+
+  /** Returns this record after an erasure that may have covered an earlier load with its ID. */
+  public LoadRecord recordSupersededErasure() {
+    return supersededDigests.isEmpty()
+        ? this
+        : withOverwrites(getOverwrites().recordSupersededDeletion());
+  }
+
   /**
    * Returns this record after an erasure in {@code table}. Its condition sees only present rows, so
    * any other row of this ID counts as deleted.
@@ -248,6 +298,39 @@ public record LoadRecord(
         expiredStrayDays,
         files,
         history.equals(OverwriteHistory.EMPTY) ? null : history);
+  }
+
+  /** Returns this record without the entries and names of its files. */
+  LoadRecord discardFiles() {
+    return new LoadRecord(
+        loadId,
+        loadNumber,
+        digest,
+        loadVersion,
+        rowCount,
+        byteCount,
+        commitTimeMillis,
+        days,
+        removed,
+        lastColumnId,
+        supersededDigests,
+        incomplete,
+        fileDigest,
+        origin == null ? null : origin.discardFileNames(),
+        restoreVersion,
+        legacyDigest,
+        rootNumbers,
+        expiredStrayDays,
+        LoadedFiles.of(
+            List.of(),
+            LoadedFiles.Coverage.EXPIRED,
+            List.of(),
+            files == null ? null : files.mappingDigest()),
+        overwrites);
+  }
+
+  public boolean hasExpiredFiles() {
+    return getCoverage() == LoadedFiles.Coverage.EXPIRED;
   }
 
   List<Long> listRoots() {
@@ -306,6 +389,19 @@ public record LoadRecord(
         rootNumbers,
         lastDays,
         files);
+  }
+
+  /** See {@link LoadedFiles#replaceTableId}. */
+  LoadRecord replaceTableId(long oldTableId, long newTableId) {
+    return copyWith(
+        removed,
+        supersededDigests,
+        incomplete,
+        restoreVersion,
+        legacyDigest,
+        rootNumbers,
+        expiredStrayDays,
+        files == null ? null : files.replaceTableId(oldTableId, newTableId));
   }
 
   /** Returns this load as the successor of {@code previous}, whose late retries it must refuse. */

@@ -1,5 +1,7 @@
 package dev.skipline.catalog.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -7,6 +9,8 @@ import dev.skipline.core.codec.Tag;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +28,23 @@ import org.jspecify.annotations.Nullable;
  *     or below that feature level
  * @param mappingDigest covers the column that each field of its files went to; null if it has no
  *     file, or below that feature level
+ * @param sourceSummary null unless it has {@code sourceTableIds}
+ * @param queryEntry null unless it has the result of a large query. Its key covers the text and
+ *     parameters of the statements, and the rest the number and times of the rows.
+ * @param supersededCopies those of the other loads that have had its ID; null if none read a table
  */
 public record LoadedFiles(
     String entries,
     String supersededEntries,
     @Nullable Coverage coverage,
     @Nullable List<Long> sourceTableIds,
-    @Nullable String mappingDigest) {
+    @Nullable String mappingDigest,
+    @Nullable SourceSummary sourceSummary,
+    @Nullable String queryEntry,
+    @Nullable Copies supersededCopies) {
+  /** What the queries of several loads have read. */
+  public record Copies(List<Long> sourceTableIds, SourceSummary summary) {}
+
   /** Which rows of a load come from an input with an entry. */
   public enum Coverage {
     @Tag(1)
@@ -39,7 +53,10 @@ public record LoadedFiles(
     @Tag(2)
     ALL_FILES,
     @Tag(3)
-    PARTIAL
+    PARTIAL,
+    /** {@link LoadExpiry} has discarded the entries. */
+    @Tag(4)
+    EXPIRED
   }
 
   /** The feature level from which commits may have this record. */
@@ -48,8 +65,10 @@ public record LoadedFiles(
   /** Keeps a commit within one log entry. */
   public static final int MAX_FILE_COUNT = 100_000;
 
+  public static final int ENTRY_LENGTH = 32;
+
   private static final int KEY_LENGTH = 24;
-  private static final int ENTRY_LENGTH = 32;
+  private static final long UNKNOWN_TABLE_ID = -1;
 
   /** Returns the record of a load from below {@link LoadRecord#FEATURE_LEVEL}. */
   public static LoadedFiles of(List<String> entries) {
@@ -66,7 +85,55 @@ public record LoadedFiles(
         "",
         coverage,
         sourceTableIds.isEmpty() ? null : sourceTableIds,
-        mappingDigest);
+        mappingDigest,
+        null,
+        null,
+        null);
+  }
+
+  public LoadedFiles withQueries(@Nullable SourceSummary summary, @Nullable String entry) {
+    return new LoadedFiles(
+        entries,
+        supersededEntries,
+        coverage,
+        sourceTableIds,
+        mappingDigest,
+        summary,
+        entry,
+        supersededCopies);
+  }
+
+  /** Returns the record for a restored table, in whose cluster other IDs may mean other tables. */
+  LoadedFiles replaceTableId(long oldTableId, long newTableId) {
+    UnaryOperator<List<Long>> replaceIds =
+        ids ->
+            ids.stream()
+                .map(id -> id == oldTableId ? newTableId : UNKNOWN_TABLE_ID)
+                .distinct()
+                .toList();
+    return new LoadedFiles(
+        entries,
+        supersededEntries,
+        coverage,
+        sourceTableIds == null ? null : replaceIds.apply(sourceTableIds),
+        mappingDigest,
+        sourceSummary,
+        queryEntry,
+        supersededCopies == null
+            ? null
+            : new Copies(
+                replaceIds.apply(supersededCopies.sourceTableIds), supersededCopies.summary));
+  }
+
+  /** Returns the length of its lists of entries and keys. */
+  public long countCharacters() {
+    return (long) entries.length()
+        + supersededEntries.length()
+        + (sourceSummary == null ? 0 : sourceSummary.countCharacters())
+        + (supersededCopies == null
+            ? 0
+            : supersededCopies.summary.countCharacters()
+                + (long) Long.BYTES * supersededCopies.sourceTableIds.size());
   }
 
   int countEntries() {
@@ -88,7 +155,32 @@ public record LoadedFiles(
   }
 
   LoadedFiles withoutSupersededEntries() {
-    return new LoadedFiles(entries, "", coverage, sourceTableIds, mappingDigest);
+    return withSuperseded("", null);
+  }
+
+  private LoadedFiles withSuperseded(String newEntries, @Nullable Copies newCopies) {
+    return new LoadedFiles(
+        entries,
+        newEntries,
+        coverage,
+        sourceTableIds,
+        mappingDigest,
+        sourceSummary,
+        queryEntry,
+        newCopies);
+  }
+
+  /** Returns {@link #supersededCopies} once another load has taken this one's ID. */
+  private @Nullable Copies collectCopies() {
+    if (sourceTableIds == null) {
+      return supersededCopies;
+    }
+    Copies own =
+        new Copies(sourceTableIds, requireNonNullElse(sourceSummary, SourceSummary.UNKNOWN));
+    Copies earlier = requireNonNullElse(supersededCopies, own);
+    return new Copies(
+        Stream.concat(earlier.sourceTableIds.stream(), sourceTableIds.stream()).distinct().toList(),
+        earlier.summary.mergeRemoved(own.summary));
   }
 
   public List<String> listSupersededEntries() {
@@ -101,7 +193,7 @@ public record LoadedFiles(
         : Set.copyOf(Lists.transform(files.listEntries(), LoadedFiles::getKey));
   }
 
-  private static List<String> splitEntries(String entries) {
+  public static List<String> splitEntries(String entries) {
     return Splitter.fixedLength(ENTRY_LENGTH).omitEmptyStrings().splitToList(entries);
   }
 
@@ -111,15 +203,27 @@ public record LoadedFiles(
     if (previous == null) {
       return files;
     }
-    String entries = files == null ? "" : files.entries;
+    LoadedFiles successor = files == null ? of(List.of()) : files;
     Set<String> superseded =
         new LinkedHashSet<>(splitEntries(previous.supersededEntries + previous.entries));
-    splitEntries(entries).forEach(superseded::remove);
-    return new LoadedFiles(
-        entries,
-        String.join("", superseded),
-        files == null ? null : files.coverage,
-        files == null ? null : files.sourceTableIds,
-        files == null ? null : files.mappingDigest);
+    successor.listEntries().forEach(superseded::remove);
+    if (previous.queryEntry != null && !successor.hasSameQuery(previous)) {
+      superseded.add(previous.queryEntry);
+    }
+    return successor.withSuperseded(String.join("", superseded), previous.collectCopies());
+  }
+
+  /** Returns whether other content has taken the ID of {@code current} from this large query. */
+  public boolean repeatsSupersededQuery(LoadedFiles current) {
+    // The same statement again is a refresh, which reads newer rows than the load that it replaces.
+    return queryEntry != null
+        && !hasSameQuery(current)
+        && current.listSupersededEntries().contains(queryEntry);
+  }
+
+  private boolean hasSameQuery(LoadedFiles other) {
+    return queryEntry != null
+        && other.queryEntry != null
+        && getKey(queryEntry).equals(getKey(other.queryEntry));
   }
 }

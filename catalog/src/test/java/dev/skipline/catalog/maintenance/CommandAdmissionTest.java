@@ -1,6 +1,7 @@
 package dev.skipline.catalog.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.state.CatalogCommand;
@@ -8,15 +9,24 @@ import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.CommandResult;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadExpiry;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.access.ObjectPrivilege;
 import dev.skipline.core.access.Permission;
 import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -138,6 +148,93 @@ class CommandAdmissionTest {
     commitLoad("towers", "last").getValueOrThrow();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tableWithRetentionOutlivesTheLimitOnRecords(boolean keepsFutureRows) throws Exception {
+    long tableId = state.tables().get("calls").schema().id();
+    changeSchema(new SchemaChange.SetRetention(tableId, 10)).getValueOrThrow();
+    changeSchema(new SchemaChange.SetGracePeriod(0)).getValueOrThrow();
+    int today = getToday();
+    for (int day = today - 100; day < today - 20; day++) {
+      Commit load = keepsFutureRows ? createLoad(day, today + 1000) : createLoad(day);
+      submitCommand(load).getValueOrThrow();
+      submitCommand(createExpiry(day)).getValueOrThrow();
+    }
+    Map<String, LoadRecord> loads = state.getLoads(tableId);
+    assertThat(loads.values()).filteredOn(load -> !load.hasExpiredFiles()).hasSizeBetween(6, 7);
+    assertThat(loads).hasSizeBetween(keepsFutureRows ? 81 : 7, keepsFutureRows ? 81 : 8);
+    assertThat(List.of(101, 100, 30, 21))
+        .map(age -> LoadExpiry.isExpiredDay(loads, today - age))
+        .containsExactly(false, true, true, false);
+
+    // Other tables take the room of expired loads, but the loads of kept days stay.
+    for (int index = 0; index < 7; index++) {
+      commitLoad("towers", "load_" + index).getValueOrThrow();
+    }
+    submitCommand(createLoad(today - 9)).getValueOrThrow();
+    submitCommand(createLoad(today - 8)).getValueOrThrow();
+    var _ = submitCommand(createLoad(today - 7));
+    assertThat(submitCommand(createLoad(today)).errorState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void expiryKeepsTheFirstDayOfARaisedRetention(int featureLevel) throws Exception {
+    state = createState(featureLevel);
+    long tableId = state.tables().get("calls").schema().id();
+    int today = getToday();
+    submitCommand(createLoad(today - 4)).getValueOrThrow();
+    changeSchema(new SchemaChange.SetRetention(tableId, 4)).getValueOrThrow();
+    SqlState errorState = submitCommand(createExpiry(today - 4)).errorState();
+    assumeTrue(getToday() == today, "midnight has passed");
+    assertThat(errorState).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    changeSchema(new SchemaChange.SetRetention(tableId, 3)).getValueOrThrow();
+    submitCommand(createExpiry(today - 4)).getValueOrThrow();
+  }
+
+  /** An expected failure of V8: the removal's copies of the records count toward the total. */
+  @Test
+  void truncationOfAFullTableStillBlocksOtherTablesUntilItIsPurged() throws Exception {
+    for (int index = 0; index < 7; index++) {
+      commitLoad("calls", "load_" + index).getValueOrThrow();
+    }
+    long tableId = state.tables().get("calls").schema().id();
+    changeSchema(new SchemaChange.TruncateTable(tableId, state.loadVersion())).getValueOrThrow();
+    assertThat(commitLoad("towers", "first").errorState())
+        .as("if this is null, V8 is fixed: expect that, and edit docs/known-issues.md")
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    changeSchema(new SchemaChange.PurgeRemoval(state.retained().removals().firstKey()));
+    commitLoad("towers", "first").getValueOrThrow();
+  }
+
+  private static int getToday() {
+    return (int) LocalDate.now(ZoneOffset.UTC).toEpochDay();
+  }
+
+  /** Returns a load of the table calls with 100 KiB of file entries, and a row on each day. */
+  private Commit createLoad(int... days) throws InterruptedException {
+    long writeId = createCommit("calls").writeId();
+    List<Part> parts = new ArrayList<>();
+    for (int day : days) {
+      StoredFile manifest =
+          new StoredFile(new FileId(writeId, parts.size()), 1, 0, List.of(1, 2, 3));
+      parts.add(
+          TestCatalog.createPart(Projection.BASE_ID, day, 1, List.of(writeId), List.of(manifest)));
+    }
+    String loadId = "day_" + days[0];
+    return Commit.of(writeId, state.tables().get("calls").schema(), List.of(), parts)
+        .withLoad(TestCatalog.createLoad(loadId, loadId, 3200));
+  }
+
+  private Commit createExpiry(int day) throws InterruptedException {
+    long writeId = createCommit("calls").writeId();
+    Table table = state.tables().get("calls");
+    return Commit.of(
+            writeId, table.schema(), table.getParts(Projection.BASE_ID).getDayParts(day), List.of())
+        .withRetention();
+  }
+
   /** Commits a load with 100 KiB of file entries. */
   private CommandResult commitLoad(String tableName, String loadId) throws InterruptedException {
     return submitCommand(
@@ -175,7 +272,7 @@ class CommandAdmissionTest {
 
   private synchronized CommandResult commitToLog(String requestId, CatalogCommand command) {
     loggedCommands.add(command);
-    state = state.applyEntry(new CatalogEntry(requestId, 0, command));
+    state = state.applyEntry(new CatalogEntry(requestId, System.currentTimeMillis(), command));
     return state.findResult(requestId);
   }
 

@@ -2,6 +2,7 @@ package dev.skipline.engine.collect;
 
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import java.util.List;
 
@@ -10,15 +11,28 @@ public sealed interface GroupValues permits ValueLists, LongSets, TextSets {
   /** Creates collections of strings, or else of sort keys. */
   static GroupValues create(boolean holdsText, boolean distinct, MemoryReservation memory) {
     if (!distinct) {
-      return new ValueLists(holdsText, null, memory);
+      return new ValueLists(holdsText, memory);
     }
     return holdsText ? new TextSets(memory) : new LongSets(memory);
   }
 
   void ensureCapacity(int groupCount);
 
+  /** Empties all groups and keeps the memory, or returns false if it must be replaced instead. */
+  default boolean clearGroups() {
+    return false;
+  }
+
+  /** Lets serialized sets of strings have {@link WordSection}s, which need protocol 6. */
+  default void allowWordSections() {}
+
   /** Adds the rows that are not NULL. */
   void addValues(int[] groupIds, Vector values);
+
+  /** Adds the result of {@link HexText#createBatch} to sets of strings. */
+  default void addHexText(int[] groupIds, Batch words) {
+    throw new UnsupportedOperationException("only sets of strings take hexadecimal words");
+  }
 
   /** Adds the results of {@link #serializeGroups}, whose bytes may be retained. */
   void addSerialized(int[] groupIds, List<Vector> columns);

@@ -6,6 +6,8 @@ import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ScratchArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps rows of columns of longs to dense IDs in first-seen order. Rows are packed by the bounds of
@@ -35,6 +37,9 @@ final class LongKeyTable {
   private int marginBitCount = 1;
   private int reservedKeyCount;
 
+  /** Null unless rows are expected in the order of a column. */
+  private @Nullable Function<WordLayout, KeyOrder> orderFactory;
+
   LongKeyTable(int columnCount, MemoryReservation memory) {
     this.columnCount = columnCount;
     this.memory = memory;
@@ -52,6 +57,12 @@ final class LongKeyTable {
   /** Makes the next {@link #addKeys} allocate room for {@code keyCount} keys. */
   void reserveKeys(int keyCount) {
     reservedKeyCount = keyCount;
+  }
+
+  /** See {@link GroupTable#expectSortedRows}. */
+  void expectSortedRows(int column, long min, long max) {
+    orderFactory = keyLayout -> keyLayout.createOrder(column, min, max);
+    table.setOrder(orderFactory.apply(layout));
   }
 
   void clearKeys() {
@@ -113,6 +124,9 @@ final class LongKeyTable {
     layout = new WordLayout(bounds, idBitCount, marginBitCount);
     table = new PackedKeyTable(layout.getWordCount(), idBitCount, memory);
     table.setAppendsOnly(appendsOnly);
+    if (orderFactory != null) {
+      table.setOrder(orderFactory.apply(layout));
+    }
     table.ensureCapacity(keyCount);
     int[] ids = new int[Math.min(BLOCK_ROWS, keyCount)];
     for (int from = 0; from < keyCount; from += BLOCK_ROWS) {

@@ -1,10 +1,17 @@
 package dev.skipline.engine.group;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.Species;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A linear-probing table of keys of a fixed number of 64-bit words, given as one array per word.
@@ -17,6 +24,27 @@ final class PackedKeyTable {
 
   /** The slot words that stay in the L2 cache. */
   private static final int MAX_CACHED_WORDS = 1 << 17;
+
+  /** Smaller tables are in the L1 cache. */
+  private static final int MIN_PREFETCHED_WORDS = 1 << 13;
+
+  /** A table for fewer key words is at most a quarter full, and any other at most half. */
+  private static final int MAX_SPARSE_KEY_WORDS = 1 << 12;
+
+  /**
+   * An insertion compares a <i>window</i> of consecutive words at once, so that neither a collision
+   * nor a new key is a branch miss. A wider one would read more cache lines.
+   */
+  private static final VectorSpecies<Long> WINDOW =
+      Species.LONG_LANES >= 4 ? LongVector.SPECIES_256 : LongVector.SPECIES_128;
+
+  private static final int WINDOW_WORDS = WINDOW.length();
+
+  /** All bits are set in the second word of each two-word slot. */
+  private static final long[] SECOND_WORDS = {0, -1, 0, -1};
+
+  /** With an {@link #order}, the keys that share its field start in 2^this consecutive slots. */
+  private static final int SPREAD_BITS = 5;
 
   private static final int[] ALL_ROWS = Vectors.createSequence(0, BLOCK_ROWS);
 
@@ -36,6 +64,12 @@ final class PackedKeyTable {
   /** Whether so many keys of the last call were new that a separate lookup would not pay. */
   private boolean hadManyNewKeys = true;
 
+  /** Null if slots follow a hash of all words. */
+  private @Nullable KeyOrder order;
+
+  /** The rows less the slots that insertions have read beyond their windows, under this order. */
+  private long probeBalance;
+
   private int[] missingRows = {};
 
   /** The index in {@link #slots} at which the search for each row starts. */
@@ -45,6 +79,9 @@ final class PackedKeyTable {
 
   /** Each row's difference from the key in its first slot. */
   private long[] differences = {};
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchWindows}. */
+  long prefetchedBits;
 
   PackedKeyTable(int width, int idBitCount, MemoryReservation memory) {
     this.width = width;
@@ -57,6 +94,16 @@ final class PackedKeyTable {
 
   void setAppendsOnly(boolean appendsOnly) {
     this.appendsOnly = appendsOnly;
+  }
+
+  /**
+   * Makes the slots of an empty table follow {@code newOrder}, until that causes long searches. It
+   * does not apply to keys of over two words.
+   */
+  void setOrder(KeyOrder newOrder) {
+    checkState(keyCount == 0, "the table has %s keys", keyCount);
+    order = width <= 2 ? newOrder : null;
+    probeBalance = BLOCK_ROWS;
   }
 
   void clearKeys() {
@@ -95,7 +142,11 @@ final class PackedKeyTable {
       return;
     }
     findFirstIndexes(input, count);
-    boolean skipsLookup = insert && hadManyNewKeys && slots.length <= MAX_CACHED_WORDS;
+    boolean skipsLookup =
+        insert && hadManyNewKeys && (width <= 2 || slots.length <= MAX_CACHED_WORDS);
+    if (skipsLookup && slots.length >= MIN_PREFETCHED_WORDS) {
+      prefetchWindows(count);
+    }
     int remainingCount = skipsLookup ? count : findInFirstSlots(input, count, ids, offset);
     int[] rows = skipsLookup ? ALL_ROWS : missingRows;
     int oldKeyCount = keyCount;
@@ -109,6 +160,11 @@ final class PackedKeyTable {
       }
     }
     hadManyNewKeys = 2 * (keyCount - oldKeyCount) > count;
+    probeBalance += count;
+    if (order != null && probeBalance < 0) {
+      order = null;
+      moveSlots(slotBits);
+    }
   }
 
   private void findFirstIndexes(long[][] input, int count) {
@@ -120,6 +176,9 @@ final class PackedKeyTable {
     for (int word = 0; word < width; word++) {
       mixWords(input[word], count, hashes);
     }
+    if (order != null) {
+      applyOrder(order, input[order.word()], count, slotBits, hashes);
+    }
     convertToIndexes(hashes, count, Long.SIZE - slotBits, slotWidth, firstIndexes);
   }
 
@@ -129,11 +188,36 @@ final class PackedKeyTable {
     }
   }
 
+  private static void applyOrder(
+      KeyOrder order, long[] words, int count, int slotBits, long[] hashes) {
+    for (int i = 0; i < count; i++) {
+      hashes[i] = applyOrder(order, words[i], slotBits, hashes[i]);
+    }
+  }
+
+  private static long applyOrder(KeyOrder order, long word, int slotBits, long hash) {
+    return order.hashWord(word) + (hash >>> Math.max(0, slotBits - SPREAD_BITS));
+  }
+
   private static void convertToIndexes(
       long[] hashes, int count, int shift, int stride, int[] indexes) {
     for (int i = 0; i < count; i++) {
       indexes[i] = stride * (int) (hashes[i] >>> shift);
     }
+  }
+
+  /** Loads the first window of each row, in a loop whose cache misses overlap. */
+  private void prefetchWindows(int count) {
+    long[] table = slots;
+    int[] indexes = firstIndexes;
+    int lastOffset = slotWidth * WINDOW_WORDS - 1;
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |=
+          table[indexes[i] & (table.length - 1)]
+              | table[(indexes[i] + lastOffset) & (table.length - 1)];
+    }
+    prefetchedBits = bits;
   }
 
   /**
@@ -219,24 +303,35 @@ final class PackedKeyTable {
     int[] indexes = firstIndexes;
     long mask = idMask;
     int nextId = keyCount;
+    long probeCount = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       long key = input[row];
-      for (int index = indexes[row]; ; index++) {
-        long entry = table[index & (table.length - 1)];
-        if (entry == 0) {
-          table[index & (table.length - 1)] = key + nextId + 1;
-          keyWords[nextId] = key;
-          ids[offset + row] = nextId++;
-          break;
-        }
-        if ((entry & ~mask) == key) {
-          ids[offset + row] = (int) (entry & mask) - 1;
-          break;
-        }
+      int index = indexes[row];
+      if (index <= table.length - WINDOW_WORDS) {
+        LongVector window = LongVector.fromArray(WINDOW, table, index);
+        long stops = window.and(~mask).eq(key).or(window.eq(0)).toLong();
+        index += Long.numberOfTrailingZeros(stops | 1 << WINDOW_WORDS);
       }
+      long entry = table[index & (table.length - 1)];
+      while (!isMatchOrEmpty(entry & mask, (entry & ~mask) ^ key)) {
+        entry = table[++index & (table.length - 1)];
+        probeCount++;
+      }
+      long newMask = ((entry & mask) - 1) >> 63;
+      entry |= (key + nextId + 1) & newMask;
+      table[index & (table.length - 1)] = entry;
+      keyWords[nextId] = key;
+      nextId -= (int) newMask;
+      ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
+    probeBalance -= probeCount;
+  }
+
+  /** Whether {@code idBits} or {@code keyDifference} is 0, with one branch. */
+  private static boolean isMatchOrEmpty(long idBits, long keyDifference) {
+    return (keyDifference & (-idBits >> 63)) == 0;
   }
 
   private void addWideKeys(
@@ -247,27 +342,43 @@ final class PackedKeyTable {
     int[] indexes = firstIndexes;
     long mask = idMask;
     int nextId = keyCount;
+    long probeCount = 0;
+    LongVector secondLanes = LongVector.fromArray(WINDOW, SECOND_WORDS, 0);
+    LongVector keyBits = secondLanes.or(~mask);
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       long first = firstWords[row];
       long second = secondWords[row];
-      for (int index = indexes[row]; ; index = (index + 2) & (table.length - 1)) {
-        long entry = table[index];
-        if (entry == 0) {
-          table[index] = first + nextId + 1;
-          table[index + 1] = second;
-          firstKeyWords[nextId] = first;
-          secondKeyWords[nextId] = second;
-          ids[offset + row] = nextId++;
-          break;
-        }
-        if ((((entry & ~mask) ^ first) | (table[index + 1] ^ second)) == 0) {
-          ids[offset + row] = (int) (entry & mask) - 1;
-          break;
-        }
+      int index = indexes[row];
+      if (index <= table.length - 2 * WINDOW_WORDS) {
+        LongVector key = secondLanes.and(first ^ second).lanewise(VectorOperators.XOR, first);
+        LongVector low = LongVector.fromArray(WINDOW, table, index);
+        LongVector high = LongVector.fromArray(WINDOW, table, index + WINDOW_WORDS);
+        long equal =
+            low.and(keyBits).eq(key).toLong() | high.and(keyBits).eq(key).toLong() << WINDOW_WORDS;
+        long empty = low.eq(0).toLong() | high.eq(0).toLong() << WINDOW_WORDS;
+        long stops = ((equal & equal >>> 1) | empty) & 0x55;
+        index += Long.numberOfTrailingZeros(stops | 1 << (2 * WINDOW_WORDS));
       }
+      index &= table.length - 1;
+      long entry = table[index];
+      while (!isMatchOrEmpty(
+          entry & mask, ((entry & ~mask) ^ first) | (table[index + 1] ^ second))) {
+        index = (index + 2) & (table.length - 1);
+        entry = table[index];
+        probeCount++;
+      }
+      long newMask = ((entry & mask) - 1) >> 63;
+      entry |= (first + nextId + 1) & newMask;
+      table[index] = entry;
+      table[index + 1] = second;
+      firstKeyWords[nextId] = first;
+      secondKeyWords[nextId] = second;
+      nextId -= (int) newMask;
+      ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
+    probeBalance -= probeCount;
   }
 
   private int mapKey(long[][] input, int row, boolean insert) {
@@ -312,12 +423,14 @@ final class PackedKeyTable {
     for (int word = 0; word < width && keys[word].length < capacity; word++) {
       keys[word] = memory.growArray(keys[word], capacity);
     }
-    // A table that fits the CPU cache stays sparser, since each collision is a branch miss.
-    long minSlots = (capacity < (1 << 14) / slotWidth ? 4L : 2L) * capacity + 1;
+    long minSlots = (capacity < MAX_SPARSE_KEY_WORDS / slotWidth ? 4L : 2L) * capacity + 1;
     if (appendsOnly || slots.length >= minSlots * slotWidth) {
       return;
     }
-    int newSlotBits = Long.SIZE - Long.numberOfLeadingZeros(minSlots);
+    moveSlots(Long.SIZE - Long.numberOfLeadingZeros(minSlots));
+  }
+
+  private void moveSlots(int newSlotBits) {
     long[] oldSlots = slots;
     slots = memory.growArray(LongArrays.EMPTY_ARRAY, (long) slotWidth << newSlotBits);
     slotBits = newSlotBits;
@@ -334,6 +447,10 @@ final class PackedKeyTable {
     long firstWord = oldSlots[oldIndex] & ~idMask;
     long hash = width > 2 ? firstWord : mixWord(0, firstWord);
     hash = width == 2 ? mixWord(hash, oldSlots[oldIndex + 1]) : hash;
+    if (order != null) {
+      hash =
+          applyOrder(order, order.word() == 0 ? firstWord : oldSlots[oldIndex + 1], slotBits, hash);
+    }
     int index = slotWidth * (int) (hash >>> -slotBits);
     while (slots[index] != 0) {
       index = findNextIndex(index);

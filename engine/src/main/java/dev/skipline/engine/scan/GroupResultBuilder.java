@@ -4,6 +4,7 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.group.GroupCounts;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
@@ -12,6 +13,7 @@ import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.part.FileId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,10 @@ final class GroupResultBuilder implements ResultBuilder {
 
   private static final double MAX_SETTLED_NEW_SHARE = 0.25;
   private static final int MIN_LARGE_GROUPS = 2048;
+
+  /** Sets take values as words and in bulk, which costs less than to scatter their rows. */
+  private static final int MIN_LARGE_SET_GROUPS = PartialMerger.MAX_UNPARTITIONED_GROUPS;
+
   private static final long MIN_COLLECTED_BYTES = 4 << 20;
 
   /** So do wide groups that hardly repeat, at this size. */
@@ -55,6 +61,7 @@ final class GroupResultBuilder implements ResultBuilder {
   private final ScanOutput output;
   private final boolean allowsPartitions;
   private final boolean compactsText;
+  private final int featureLevel;
   private final MemoryBudget memory;
 
   /** The groups of the workers that never partitioned theirs. */
@@ -75,6 +82,7 @@ final class GroupResultBuilder implements ResultBuilder {
     this.output = output;
     this.allowsPartitions = allowsPartitions;
     compactsText = options.compactsText();
+    featureLevel = options.featureLevel();
     memory = options.memory();
   }
 
@@ -96,7 +104,7 @@ final class GroupResultBuilder implements ResultBuilder {
     if (unpartitionedWorkerCount > 1
         && partitions == null
         && (!allowsPartitions || repaysMerge())) {
-      Aggregator merged = Aggregator.create(output, memory);
+      Aggregator merged = createAggregator();
       while (!partials.isEmpty()) {
         Batch partial = partials.removeLast();
         memory.releaseBytes(partial.estimateBytes());
@@ -109,6 +117,10 @@ final class GroupResultBuilder implements ResultBuilder {
       partials.addAll(finished.takeResults());
     }
     return partials;
+  }
+
+  private Aggregator createAggregator() {
+    return Aggregator.create(output, memory).setFeatureLevel(featureLevel);
   }
 
   private boolean repaysMerge() {
@@ -134,7 +146,7 @@ final class GroupResultBuilder implements ResultBuilder {
   private synchronized RadixAggregation getPartitions() {
     RadixAggregation shared = partitions;
     if (shared == null) {
-      shared = new RadixAggregation(output, compactsText, memory);
+      shared = new RadixAggregation(output, compactsText, featureLevel, memory);
       partitions = shared;
     }
     return shared;
@@ -142,7 +154,7 @@ final class GroupResultBuilder implements ResultBuilder {
 
   private final class GroupCollector implements Collector {
     private final ChunkReader reader;
-    private Aggregator aggregator = Aggregator.create(output, memory);
+    private Aggregator aggregator = createAggregator();
     private ChunkAggregator chunkAggregator;
     private @Nullable ChunkScatterer scatterer;
 
@@ -203,7 +215,7 @@ final class GroupResultBuilder implements ResultBuilder {
       long sampleRowCount = rowCount - sampleStartRowCount;
       double newShare = (double) (groupCount - sampleStartGroupCount) / sampleRowCount;
       boolean collectsRows =
-          groupCount >= MIN_LARGE_GROUPS
+          groupCount >= (collectsOnlySets() ? MIN_LARGE_SET_GROUPS : MIN_LARGE_GROUPS)
               && newShare < MAX_SETTLED_NEW_SHARE
               && byteCount - sampleStartBytes >= MIN_COLLECTED_ROW_BYTES * sampleRowCount
               && byteCount >= MIN_COLLECTED_BYTES
@@ -226,6 +238,13 @@ final class GroupResultBuilder implements ResultBuilder {
       }
     }
 
+    private boolean collectsOnlySets() {
+      return IntStream.range(0, aggregator.getInputs().size())
+          .mapToObj(aggregator::getStateType)
+          .filter(StateType::isUnbounded)
+          .allMatch(type -> type.kind() == StateType.Kind.DISTINCT_VALUES && !type.boxed());
+    }
+
     /** Empties the table into the partitions, and returns their entry for further rows. */
     private ChunkScatterer moveGroups() {
       ChunkScatterer opened =
@@ -235,7 +254,7 @@ final class GroupResultBuilder implements ResultBuilder {
         chunkAggregator.flushStates();
         opened.addGroups(aggregator);
         aggregator.close();
-        aggregator = Aggregator.create(output, memory);
+        aggregator = createAggregator();
         chunkAggregator = new ChunkAggregator(aggregator, reader);
         rowCount = 0;
         sampleStartRowCount = 0;

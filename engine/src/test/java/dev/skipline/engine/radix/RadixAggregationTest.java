@@ -24,6 +24,7 @@ import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.aggregate.ValueShares;
 import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.TestMerges;
 import dev.skipline.engine.partition.PackedRows;
@@ -85,6 +86,12 @@ class RadixAggregationTest {
         assertSameResults(
             groups,
             TestMerges.mergeByBucket(groups, partials, true, TestRows.createBudget()),
+            batches);
+      }
+      if (ValueShares.canSplit(groups)) {
+        assertSameResults(
+            groups,
+            TestMerges.mergeByShare(groups, partials, 900, TestRows.createBudget()),
             batches);
       }
       assertSameResults(groups, readFinalGroups(groups, batches), batches);
@@ -250,6 +257,8 @@ class RadixAggregationTest {
           groups,
           TestMerges.mergeByBucket(groups, partials, true, TestRows.createBudget()),
           batches);
+      assertSameResults(
+          groups, TestMerges.mergeByShare(groups, partials, 9, TestRows.createBudget()), batches);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
@@ -13,6 +15,7 @@ import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -27,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param digests the content digests that a load of the same rows may have
  * @param hasInsertedRows whether one of {@code files} stands for the rows of INSERT statements
  * @param lastListedColumnId the greatest ID in the column list of a COPY; 0 if none has one
- * @param sourceTableIds the tables that its queries have read, in ascending order
+ * @param sourceLoadNumbers by the ID of each table that its queries have read, the loads with rows
+ * @param queryDigest covers the text and parameters of those queries; null if there is none
  */
 record LoadContent(
     List<FileDigest> files,
@@ -35,7 +39,8 @@ record LoadContent(
     List<String> digests,
     boolean hasInsertedRows,
     int lastListedColumnId,
-    List<Long> sourceTableIds) {
+    Map<Long, Set<Long>> sourceLoadNumbers,
+    @Nullable String queryDigest) {
 
   /**
    * Returns {@code digests}, and the content digest of {@code load} if it has exactly {@code files}
@@ -75,10 +80,14 @@ record LoadContent(
     return rowCount == load.rowCount();
   }
 
+  List<Long> listSourceTableIds() {
+    return sourceLoadNumbers.keySet().stream().sorted().toList();
+  }
+
   /** Returns whether each row is from one of {@link #files}, or was present in the table. */
   boolean isComparable(long tableId) {
     return coverage == Coverage.ALL_ROWS
-        || (coverage == Coverage.ALL_FILES && sourceTableIds.equals(List.of(tableId)));
+        || (coverage == Coverage.ALL_FILES && listSourceTableIds().equals(List.of(tableId)));
   }
 
   /**
@@ -119,6 +128,36 @@ record LoadContent(
     return digests.isEmpty() ? null : LoadDigests.sumDigests(digests);
   }
 
+  /** Returns {@link #files} without the inserted rows. */
+  List<FileDigest> listReadFiles() {
+    return hasInsertedRows
+        ? files.stream().filter(file -> file.interpretedDigest() != null).toList()
+        : files;
+  }
+
+  /** Returns {@code load}, which has {@code rows}, with the record of what its queries read. */
+  Commit.NewLoad describeQueries(
+      CatalogState state, long tableId, Commit.NewLoad load, RowExtent rows) {
+    LoadedFiles loadedFiles = load.files();
+    if (loadedFiles == null
+        || queryDigest == null
+        || state.featureLevel() < LoadRecord.FEATURE_LEVEL) {
+      return load;
+    }
+    String rowDigest =
+        DigestingStream.hashStrings(
+            List.of(rows.rowCount() + " " + rows.minTime() + " " + rows.maxTime()));
+    return load.withDuplicateCheck(
+        load.uniqueFile(),
+        loadedFiles.withQueries(
+            SourceSummaries.summarizeSources(
+                state, tableId, sourceLoadNumbers, load.origin(), rows.rowCount()),
+            coverage == Coverage.ALL_FILES
+                ? LoadedFiles.formatEntry(queryDigest, rowDigest)
+                : null),
+        load.checkedVersion());
+  }
+
   FileMatcher createMatcher() {
     return new FileMatcher(files, digests);
   }
@@ -136,7 +175,7 @@ record LoadContent(
       return LoadedFiles.of(
           entries,
           files.size() > LoadedFiles.MAX_FILE_COUNT ? Coverage.PARTIAL : coverage,
-          sourceTableIds,
+          listSourceTableIds(),
           computeMappingDigest());
     }
     // Without a stored coverage, some entries could pass for all.
