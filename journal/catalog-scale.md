@@ -120,3 +120,4 @@ slower failure detection.
 
 The figures of the DELETE were measured with commit 4018f3a, which shares segment lists and packs tombstones. It changes which files a commit releases, and came after the
 [final fault record](fault-testing.md), so it was reverted until it has had an independent test on running processes. Without it, applying that DELETE takes about twice as long.
+The shared lists [have since returned](learned-parts-and-deletes.md), and the commit omits the segments.

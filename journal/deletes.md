@@ -15,6 +15,7 @@ successor with deletion vectors was removed unfinished (`fce70aa`). It had no gr
 | Indexes | A vector too. Entries are found by their values; equal ones are interchangeable. If one is missing or the values exceed 8 MiB a day, the day's index is derived again. | Always deriving: the index below is 12% of the table. |
 | Rollups | Derived again for the affected days and loads. | Minimums, sets and sketches cannot subtract. |
 | Subqueries | Rows have no ID. A query finds the matches, and storage nodes select by a hash of the columns that those conjuncts name. The two row counts must agree, so a collision is an error. | A position column in every plan, pruner and cache key. |
+| Learned parts | [Corrected like declared ones](learned-parts-and-deletes.md). | Discarding them, as at first. |
 | Compaction | The DELETE reserves its loads, as DROP LOAD does, and a merge checks that again before its commit. | The earlier table lock, a second mechanism in the catalog. |
 | Resends | A load record counts its deleted rows by removal. One check in `LoadEditor` refuses the same content as its replacement, which covers lost files, expired rows and new columns. | A flag: a restore must clear it. |
 | Backups | A superseded vector is held as a part without segments. | Reference counts for files. |

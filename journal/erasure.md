@@ -12,14 +12,14 @@ query log.
 | Location | How it goes |
 |---|---|
 | Segments of the base layout and of indexes; their dictionaries, membership filters and manifests | The purge rewrites each part that has a vector, and keeps none of its files. |
-| Declared and learned rollups, learned indexes | `DELETE` derives or discards them. |
+| Declared and learned rollups, learned indexes | `DELETE` derives rollups again. A learned index [gets a vector](learned-parts-and-deletes.md), and is purged. |
 | Removals | Those before the erasure are purged with its commit. A later one that took an unpurged part is waited for. |
 | Tombstoned files, orphans of failed rewrites, deferred deletions of a read-only drive, copies in flight | Each node lists its directories. What the catalog does not name must disappear. |
 | Spill files | They are unlinked when they are opened. Held results, which own them, are waited for. |
 | Result, shared, join table and manifest caches, histories of top-N plans | Cleared. There is no cache of plans, and cost models are keyed by hashes. |
 | Warm-up samples, and partial copies of them after a crash | Deleted |
 | Query log, statement history, `pg_stat_activity` | Redacted |
-| The advisor's row samples, templates, learned definitions | Discarded; the last two if they have a literal |
+| The advisor's row samples, templates, learned definitions | Discarded; the last two if they have an identifying constant |
 | Backups | Reported |
 
 ## Decisions
