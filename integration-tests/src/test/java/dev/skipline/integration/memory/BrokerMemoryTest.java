@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.skipline.integration.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -320,6 +321,30 @@ class BrokerMemoryTest {
       }
       cluster.waitUntilReservedBelow(1 << 20);
     }
+  }
+
+  @Test
+  @ExpectedFailure("V11")
+  void transactionInsertsJustUnderOneMebibyteIntoManyTables() throws Exception {
+    Connection session = connect();
+    executeSql(session, "BEGIN");
+    for (int index = 0; index < 200; index++) {
+      executeSql(session, "CREATE TABLE many_" + index + " (body text)");
+    }
+    String state = SUCCESS;
+    try {
+      for (int index = 0; index < 200; index++) {
+        executeSql(
+            session,
+            "INSERT INTO many_" + index + " SELECT repeat('b', 994) FROM generate_series(1, 900)");
+      }
+    } catch (SQLException failure) {
+      if (!"53200".equals(failure.getSQLState())) {
+        throw failure;
+      }
+      state = failure.getSQLState();
+    }
+    assertThat(state).isEqualTo(SUCCESS);
   }
 
   @Test
