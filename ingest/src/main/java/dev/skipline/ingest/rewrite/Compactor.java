@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import com.google.common.collect.Lists;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
@@ -11,6 +12,7 @@ import dev.skipline.catalog.state.PartReference;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.ingest.BackgroundSteps;
+import dev.skipline.ingest.worker.NodeSlots;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -81,6 +83,9 @@ public final class Compactor {
   private final QueryContext context;
   private final Semaphore finishedJobs = new Semaphore(0);
   private final AtomicInteger runningJobCount = new AtomicInteger();
+
+  /** A purge rewrites whole tables, so its jobs together get a small share of each node. */
+  private final NodeSlots purgeSlots = new NodeSlots();
 
   /** Days that a job is merging, or failed to merge a moment ago. */
   private final Set<DayKey> claimedDays = ConcurrentHashMap.newKeySet();
@@ -276,6 +281,12 @@ public final class Compactor {
       }
       PlacementInput.checkAcceptsFiles(lease.getState());
       try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
+        if (!Collections.disjoint(
+            groupErasedParts(lease.getState(), tableId).keySet(),
+            Lists.transform(
+                sources, part -> new DayKey(tableId, part.projectionId(), part.day())))) {
+          job.throttleTasks(purgeSlots);
+        }
         List<Part> merged = plan.buildParts(job, lease.getState(), context);
         if (holdsAny(sources, catalog.getCachedState().collectReservedLoads(tableId))) {
           // The commit would fail a DELETE that has begun meanwhile.

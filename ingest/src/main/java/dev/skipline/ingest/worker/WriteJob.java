@@ -61,6 +61,7 @@ public final class WriteJob implements AutoCloseable {
   private static final int MAX_REFRESH_COUNT = 4;
   private static final Duration REFRESH_DELAY = Duration.ofMillis(500);
   private static final long MIN_USABLE_DISK_BYTES = 1 << 20;
+  private static final int THREADS_PER_THROTTLED_SLOT = 4;
 
   /** The nodes as the catalog last listed them, after {@code refreshCount} earlier listings. */
   private record NodeView(
@@ -102,6 +103,7 @@ public final class WriteJob implements AutoCloseable {
 
   private NodeSlots slots = new NodeSlots();
   private double priority;
+  private boolean isThrottled;
 
   /** Null unless the write {@linkplain #shareSlots shares its slots}. */
   private @Nullable TaskHedger hedger;
@@ -148,6 +150,16 @@ public final class WriteJob implements AutoCloseable {
     slots = sharedSlots;
     priority = newPriority;
     hedger = new TaskHedger();
+  }
+
+  /**
+   * Limits the writes that use {@code sharedSlots} to one task in flight per four cores of a node,
+   * in all. Their transfers and system time have the normal CPU priority, so only this bounds them.
+   * Call it before any task starts.
+   */
+  public void throttleTasks(NodeSlots sharedSlots) {
+    slots = sharedSlots;
+    isThrottled = true;
   }
 
   boolean sharesSlots() {
@@ -312,6 +324,9 @@ public final class WriteJob implements AutoCloseable {
 
   /** More tasks than threads overlap transfers with computation. */
   private int countSlots(int threadCount) {
+    if (isThrottled) {
+      return Math.ceilDiv(threadCount, THREADS_PER_THROTTLED_SLOT);
+    }
     if (sharesSlots()) {
       return threadCount + Math.ceilDiv(threadCount, 2);
     }
