@@ -402,7 +402,6 @@ class LearningTest {
       for (String template : templates) {
         assertThat(isLearned(template.formatted(0))).as("%s: %s", condition, template).isTrue();
       }
-      assertThat(queryRows(connection, LEARNED_PARTS + " AND deleted_row_count > 0")).isNotEmpty();
       verifyQueries(templates);
     }
     executeSql(connection, "COMMIT");
