@@ -64,7 +64,7 @@ a replacing or overwriting file within the sources' times. An ID of a source is 
 | Keep a purged table's records while a copy names it | It covers neither temporary tables nor backups, and dropping a table would no longer free its records. |
 | Refuse a source's ID on any day | A copy of the old days, followed by the newer files under their old IDs, is a usual migration. |
 
-**The four leads.** Each follows from the code.
+**The four leads.** All but the third were reproduced on processes before the fix, and are refused after it. The third was found in the code, and has only a unit test.
 
 | Lead | Cause | Fix and test |
 |---|---|---|
@@ -83,8 +83,11 @@ so they now apply only to a copy with fewer rows than several loads that it read
 **Cost.** Each `INSERT … SELECT` walks the parts and load records of its sources once (not timed). In production, an erasure touches more files than a list holds, so a swapped table whose source is
 purged refuses overwrites of the copied days; `DELETE` and a load under a new ID still correct them.
 
+A second tester showed that the first version exempted every query: the retry of a staged load after a swap, and a replacement through a staging table, revived a row. Only a query of the same tables as
+the copy is now exempt, and the files of a query's sources are compared with the table's own (`stagedFileRevivesNoRow`). A second query of one staging table that gives other values is new content, like a changed file.
+
 An erasure asks for every load whether it lacks a day, by a linear search of each part's loads. A model, as a tester, measured 0.48 s at 16,000 loads of two days and 1.46 s at 28,000,
 against a limit of 3 s. The search is now binary.
 
 **Remaining.** Nothing shows a `DELETE` in a load that 0.2.0 itself has replaced under the same ID, or the sources of a copy made before `finalize-upgrade`. A copy that both filters several loads and
-shifts their times is compared only while it is replaced or overwritten. Once the sources are gone, a copy without the list of IDs accepts a plain retry under one of them.
+shifts their times is compared only while it is replaced or overwritten. A copy does not know the days whose load records had expired in its source. Once the sources are gone, a copy without the list of IDs accepts a plain retry under one of them, unless it lists the file as having deleted rows (`retryDoublesNoRowOfACopyWithoutAListOfIds` is an expected failure).

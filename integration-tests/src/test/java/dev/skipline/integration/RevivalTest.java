@@ -562,6 +562,66 @@ class RevivalTest {
   }
 
   @Test
+  void stagedFileRevivesNoRow() throws Exception {
+    String source = createTable();
+    assertThat(sendLoad(source, Request.of(Route.COPY, List.of(FIRST), "s"))).isEqualTo(SUCCESS);
+    String copying =
+        "SET skipline.load_id = 'd'; SET skipline.replace_load_id = '%s'; INSERT INTO %s TABLE %s";
+
+    String swapped = createTable();
+    cluster.executeSql(copying.formatted("", swapped, source));
+    cluster.executeSql("DELETE FROM " + swapped + " WHERE id = 7");
+    swapTable(swapped, Swap.PURGING_SOURCE);
+    assertThat(
+            KnownIssues.findSqlState(
+                () -> cluster.executeSql(copying.formatted("", swapped, source))))
+        .isIn("23505", "55000");
+
+    String replaced = createTable();
+    assertThat(sendLoad(replaced, Request.of(Route.COPY, List.of(FIRST), "c"))).isEqualTo(SUCCESS);
+    cluster.executeSql("DELETE FROM " + replaced + " WHERE id = 7");
+    assertThat(
+            KnownIssues.findSqlState(
+                () -> cluster.executeSql(copying.formatted("c", replaced, source))))
+        .isEqualTo("55000");
+    // A copy of the table itself has no deleted row.
+    cluster.executeSql("CREATE TABLE %1$s_saved AS TABLE %1$s".formatted(replaced));
+    cluster.executeSql(copying.formatted("c", replaced, replaced + "_saved"));
+    assertThat(List.of(listRows(swapped), listRows(replaced))).allMatch(rows -> rows.size() == 9);
+  }
+
+  @Test
+  void copyWithoutAListOfIdsRefusesAFileWithDeletedRows() throws Exception {
+    String table = swapTableOfManyLoads(true);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a"))).isEqualTo("55000");
+    assertThat(sendLoad(table, Request.of(Route.COPY, OTHER, "b"))).isEqualTo(SUCCESS);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), null))).isEqualTo(SUCCESS);
+  }
+
+  @Test
+  @ExpectedFailure("V17")
+  void retryDoublesNoRowOfACopyWithoutAListOfIds() throws Exception {
+    String table = swapTableOfManyLoads(false);
+    var _ = sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a"));
+    assertThat(listRows(table)).doesNotHaveDuplicates();
+  }
+
+  private String swapTableOfManyLoads(boolean deletesRow) throws Exception {
+    String table = createTable();
+    checkState(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a")).equals(SUCCESS));
+    try (Connection connection = cluster.connect()) {
+      for (int id = 100; id < 145; id++) {
+        TestCluster.executeSql(connection, "INSERT INTO " + table + " VALUES (" + id + ")");
+      }
+    }
+    if (deletesRow) {
+      cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    }
+    swapTable(table, Swap.PURGING_LARGE_SOURCE);
+    return table;
+  }
+
+  @Test
   void deletionInACopyAllowsOverwritesOfOtherDays() throws Exception {
     String reused = createTable();
     String staged = createTable();

@@ -10,6 +10,7 @@ import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.LoadedFiles.Coverage;
+import dev.skipline.catalog.state.SourceSummary;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
@@ -75,14 +76,13 @@ final class RevivalCheck {
         && (original == null || !load.matchesDigest(original.digest()))) {
       checkNotExpired(loads, commit.tableId(), rows, isReplacement);
     }
-    // A query may copy the rows of a load under the same ID.
     List<LoadRecord> copies =
-        original == null && content.listSourceTableIds().isEmpty()
-            ? SourceSummaries.findCopiesOfLoad(state, List.copyOf(loads.values()), load.loadId())
-            : List.of();
+        original == null ? findCopiesOfLoad(state, commit.tableId(), load.loadId()) : List.of();
     if (original != null || isReplacement || !copies.isEmpty()) {
       new DeletedRowCheck(content, matcher.get(), state, commit)
           .checkLoads(isReplacement || !copies.isEmpty());
+    } else if (hasLoadId) {
+      loads.values().forEach(copy -> checkUnlistedIds(state, copy));
     }
     checkNotCopied(
         table.schema(),
@@ -94,6 +94,42 @@ final class RevivalCheck {
       LoadCommitter.checkUpgraded(state, "reusing the ID of a load with deleted rows");
     }
     return commit;
+  }
+
+  /** Any ID may be a retry if {@code copy} lists none and a source is gone. */
+  private void checkUnlistedIds(CatalogState state, LoadRecord copy) {
+    SourceSummary summary =
+        copy.removed() || copy.rowCount() == 0 ? null : copy.findSourceSummary();
+    String entries =
+        summary == null || summary.loadKeys() != null ? null : summary.deletedEntries();
+    List<Match> matches =
+        entries == null || entries.isEmpty()
+            ? List.of()
+            : matcher.get().findEntryMatches(copy, entries);
+    if (!matches.isEmpty()
+        && !SourceLoads.findSources(state, List.of(copy)).getFirst().hasAllTables()) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s had deleted rows in a table that was read by load \"%s\", whose load IDs are no longer known; %s",
+          matches.getFirst().file().name(),
+          copy.loadId(),
+          PossibleDuplicates.EXPIRY_REMEDY);
+    }
+  }
+
+  /** Returns the copies of other tables that know {@code loadId}. */
+  private List<LoadRecord> findCopiesOfLoad(CatalogState state, long tableId, String loadId) {
+    List<Long> sourceIds = content.listSourceTableIds();
+    if (!hasLoadId || sourceIds.contains(tableId)) {
+      return List.of();
+    }
+    // Queries may copy the loads of one table in turn, each under its own ID.
+    List<LoadRecord> loads =
+        state.getLoads(tableId).values().stream()
+            .filter(
+                load -> sourceIds.isEmpty() || !load.listSourceTableIds().containsAll(sourceIds))
+            .toList();
+    return SourceSummaries.findCopiesOfLoad(state, loads, loadId);
   }
 
   /** Refuses what may be the content of a load whose record has expired. */
