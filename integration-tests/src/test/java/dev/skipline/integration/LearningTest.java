@@ -400,9 +400,7 @@ class LearningTest {
     for (String condition : conditions) {
       executeSql(connection, "DELETE FROM events WHERE " + condition);
       for (String template : templates) {
-        assertThat(usesLearnedProjection(template.formatted(0)))
-            .as("%s after %s", template, condition)
-            .isTrue();
+        assertThat(isLearned(template.formatted(0))).as("%s: %s", condition, template).isTrue();
       }
       verifyQueries(templates);
     }
