@@ -32,7 +32,7 @@ Forgetting old digests or files would let a late retry revive removed rows. A fi
 A model found these as a tester of the fix, on processes.
 
 - About 600 tables of 1,600 columns exhausted a catalog heap of 256 MiB before any refusal, in three of three runs. The likely cause is that the limit counts encoded bytes.
-- `TRUNCATE` of a table at the limit of load records made the loads of other tables fail with `54000` until its purge, in one run.
+- `TRUNCATE` of a table at the limit of load records made the loads of other tables fail with `54000` until its purge, in one run. `CommandAdmissionTest.truncationOfAFullTableStillBlocksOtherTablesUntilItIsPurged` shows it.
 
 ## The limit stopped a table with retention
 
@@ -53,3 +53,4 @@ A record can expire between the broker's finding that a load repeats it and the 
 **Tests.** `CommandAdmissionTest.tableWithRetentionOutlivesTheLimitOnRecords` loads ten times the limit. `RevivalTest.resendRevivesNoRowAfterItsLoadRecordHasExpired` has the four routes.
 
 **Cost.** Days whose records have expired load only by `COPY` or `INSERT` without an ID. A file that has only stray rows of such a load is no longer recognized, and a copy of the table does not know those days.
+If such a load has rows of a future day, that day refuses new files without an ID. A model, as a tester, reached the limit on processes, and saw loads resume.

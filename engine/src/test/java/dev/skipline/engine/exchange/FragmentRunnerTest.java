@@ -1,6 +1,7 @@
 package dev.skipline.engine.exchange;
 
 import static dev.skipline.engine.TestExpressions.createAggregate;
+import static dev.skipline.engine.TestExpressions.createDistinct;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.expression.Expression;
@@ -11,7 +12,9 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.TestRows;
+import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.operator.OperatorContext;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
@@ -19,7 +22,9 @@ import dev.skipline.engine.spill.SpillSpace;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +68,42 @@ class FragmentRunnerTest {
           .isEqualTo(-1);
     }
     assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  /** Sub-buckets would hold the 16 MB of the group's set a second time. */
+  @Test
+  void mergesASoleLargeGroupWithoutSubBuckets() {
+    ColumnReference key = new ColumnReference(0, DataType.BIGINT);
+    ColumnReference value = new ColumnReference(1, DataType.BIGINT);
+    ScanOutput.Groups groups =
+        new ScanOutput.Groups(List.of(key), List.of(createDistinct("count", value)));
+    GroupMerge merge = new GroupMerge(groups, GroupSelection.ALL, 0);
+    var input = Fragment.createInput(0, List.of(key, value));
+    Fragment fragment =
+        new Fragment(input, input, new Partitioning.Single(), List.of(List.<Expression>of(key)));
+    MemoryBudget budget = new MemoryBudget("task", 24 << 20, null);
+    Random random = new Random(1);
+    try (TaskOutput source = createOutput();
+        TaskOutput result = createOutput()) {
+      for (int index = 0; index < 20; index++) {
+        List<Vector> columns =
+            List.of(
+                LongVector.of(new long[100_000]), LongVector.of(random.longs(100_000).toArray()));
+        try (Aggregator table = new Aggregator(groups, TestRows.createBudget())) {
+          table.addInput(columns::get, 100_000);
+          merge.packPartials(table.buildPartialBatches()).forEach(source::addPacked);
+        }
+      }
+      source.seal();
+      new FragmentRunner(
+              fragment, new OperatorContext(budget, new Cancellation(), SpillSpace.NONE, Map.of()))
+          .runOnBuckets(
+              List.of(new FragmentRunner.Input(source.openReader(1 << 16), merge)),
+              new FragmentRunner.Runs(new int[] {0, Partitioning.BUCKET_COUNT}, 4),
+              result);
+      result.seal();
+      assertThat(readCounts(result)[0]).isEqualTo(2_000_000);
+    }
   }
 
   private static TaskOutput createOutput() {
