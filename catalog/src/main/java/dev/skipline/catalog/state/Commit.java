@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Atomically removes and adds parts of one table, and closes the write.
  *
  * <p>A failed precondition is a SERIALIZATION_FAILURE that leaves the write open, so that the
- * writer can complete its work and commit again. The preconditions are:
+ * writer can complete its work and commit again; see {@link CommitConflicts}. The preconditions are:
  *
  * <ul>
- *   <li>the write is open, and the table's epoch is {@code schemaEpoch};
+ *   <li>the table's epoch is {@code schemaEpoch};
  *   <li>every removed part is live;
  *   <li>no removed load was committed or restored after {@code snapshotVersion};
  *   <li>no load of the same content or files is newer than the load's {@code checkedVersion};

@@ -63,18 +63,17 @@ final class CommitEditor {
     Long originalVersion = loads.findOriginalVersion();
     if (originalVersion != null) {
       // Success would repeat the transaction's other changes without the load.
-      checkPrecondition(
-          !editor.isTransactionStep || commit.load() == null,
-          "another transaction has committed the load of write %d",
-          commit.writeId());
+      if (editor.isTransactionStep && commit.load() != null) {
+        throw new TransactionConflictException(
+            "another transaction has committed the load of write " + commit.writeId());
+      }
       loads.recordOutcomes(originalVersion);
       return originalVersion;
     }
     loads.checkOutcomes();
-    checkPrecondition(
-        Objects.equals(editor.previous.openWrites().get(commit.writeId()), commit.tableId()),
-        "write %d has expired, aborted or already committed",
-        commit.writeId());
+    if (!Objects.equals(editor.previous.openWrites().get(commit.writeId()), commit.tableId())) {
+      throw PendingWrite.createClosedError(commit.writeId());
+    }
     checkPrecondition(
         table.schema().epoch() == commit.schemaEpoch(),
         "its columns, indexes or materialized views changed during write %d",
@@ -288,29 +287,37 @@ final class CommitEditor {
 
   private void checkAddedFiles() {
     Set<FileId> fileIds = new HashSet<>();
+    for (StoredFile file : commit.listNewFiles()) {
+      if (file.id().writeId() != commit.writeId() || !fileIds.add(file.id())) {
+        throw SqlException.of(
+            SqlState.INTERNAL_ERROR,
+            "file %s is repeated or does not belong to write %d",
+            file.id(),
+            commit.writeId());
+      }
+      // The replicas of a staged commit are confirmed, and replenished, at COMMIT.
+      if (!editor.isTransactionStep || commit.confirmedPosition() != null) {
+        checkReplicas(file);
+      }
+    }
+  }
+
+  private void checkReplicas(StoredFile file) {
     int replicaCount = editor.previous.replicaCount();
     Long confirmedPosition = commit.confirmedPosition();
-    for (StoredFile file : commit.listNewFiles()) {
+    long nodeCount = file.replicas().stream().distinct().filter(editor.nodes::containsKey).count();
+    checkPrecondition(
+        nodeCount >= replicaCount && nodeCount == file.replicas().size(),
+        "file %s needs %d distinct registered replicas but has %s",
+        file.id(),
+        replicaCount,
+        file.replicas());
+    for (int nodeId : file.replicas()) {
       checkPrecondition(
-          file.id().writeId() == commit.writeId() && fileIds.add(file.id()),
-          "file %s is repeated or does not belong to write %d",
-          file.id(),
-          commit.writeId());
-      long nodeCount =
-          file.replicas().stream().distinct().filter(editor.nodes::containsKey).count();
-      checkPrecondition(
-          nodeCount >= replicaCount && nodeCount == file.replicas().size(),
-          "file %s needs %d distinct registered replicas but has %s",
-          file.id(),
-          replicaCount,
-          file.replicas());
-      for (int nodeId : file.replicas()) {
-        checkPrecondition(
-            confirmedPosition == null || editor.previous.keepsUploads(nodeId, confirmedPosition),
-            "storage node %d has failed or restarted since it received file %s",
-            nodeId,
-            file.id());
-      }
+          confirmedPosition == null || editor.previous.keepsUploads(nodeId, confirmedPosition),
+          "storage node %d has failed or restarted since it received file %s",
+          nodeId,
+          file.id());
     }
   }
 
@@ -473,11 +480,9 @@ final class CommitEditor {
   @FormatMethod
   private void checkPrecondition(boolean holds, String format, Object... arguments) {
     if (!holds) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not commit to table \"%s\": %s",
-          table.schema().name(),
-          String.format(Locale.ROOT, format, arguments));
+      throw new StaleCommitException(
+          "could not commit to table \"%s\": %s"
+              .formatted(table.schema().name(), String.format(Locale.ROOT, format, arguments)));
     }
   }
 }

@@ -198,11 +198,8 @@ final class DeletionEditor {
 
   private void checkPrecondition(boolean holds, String problem) {
     if (!holds) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not commit the DELETE of write %d: %s",
-          commit.writeId(),
-          problem);
+      throw new StaleCommitException(
+          "could not commit the DELETE of write %s: %s".formatted(commit.writeId(), problem));
     }
   }
 }

@@ -249,12 +249,9 @@ final class OverwriteEditor {
 
   private void checkPrecondition(boolean holds, String problem) {
     if (!holds) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not commit write %d to table \"%s\": %s",
-          commit.writeId(),
-          table.schema().name(),
-          problem);
+      throw new StaleCommitException(
+          "could not commit write %s to table \"%s\": %s"
+              .formatted(commit.writeId(), table.schema().name(), problem));
     }
   }
 }

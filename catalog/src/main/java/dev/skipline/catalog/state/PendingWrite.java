@@ -99,12 +99,17 @@ public record PendingWrite(
 
   static PendingWrite getOpenWrite(StateEditor editor, long writeId) {
     if (!editor.openWrites.containsKey(writeId)) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "write %d has expired, aborted or already committed",
-          writeId);
+      throw createClosedError(writeId);
     }
     return editor.pendingWrites.getOrDefault(writeId, EMPTY);
+  }
+
+  /** A write expires if its writer cannot reach the catalog, which is no conflict. */
+  static SqlException createClosedError(long writeId) {
+    return SqlException.of(
+        SqlState.CLUSTER_UNAVAILABLE,
+        "write %d has expired, aborted or already committed",
+        writeId);
   }
 
   static void checkPieceCount(long writeId, int actualCount, int expectedCount) {

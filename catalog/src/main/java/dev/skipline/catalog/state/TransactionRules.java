@@ -74,8 +74,15 @@ public final class TransactionRules {
   /** Returns the error of a step that an earlier state accepted, so another commit conflicts. */
   public static SqlException convertRejection(SqlException rejection) {
     return switch (rejection.getState()) {
-      case INSUFFICIENT_PRIVILEGE, INVALID_AUTHORIZATION_SPECIFICATION -> rejection;
-      default -> new TransactionConflictException(String.valueOf(rejection.getMessage()));
+      case INSUFFICIENT_PRIVILEGE,
+          INVALID_AUTHORIZATION_SPECIFICATION,
+          CLUSTER_UNAVAILABLE,
+          INTERNAL_ERROR ->
+          rejection;
+      default ->
+          rejection instanceof TransactionConflictException
+              ? rejection
+              : new TransactionConflictException(rejection.getMessage());
     };
   }
 

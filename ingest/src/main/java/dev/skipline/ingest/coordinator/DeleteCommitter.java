@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.CommitConflicts;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.Catalog;
@@ -46,15 +47,15 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
                 .prepareCommit(restrictLoads(state), deletion.retainsRows());
         long rowCount = countRows(commit);
         checkRowCount(rowCount, state);
+        if (commit == null) {
+          return 0;
+        }
         try {
-          if (commit != null) {
-            job.commitWrite(commit, context);
-          }
+          job.commitWrite(commit, context);
           return rowCount;
         } catch (SqlException failure) {
-          if (failure.getState() != SqlState.SERIALIZATION_FAILURE
-              || failure instanceof TransactionConflictException
-              || attempt == MAX_ATTEMPTS) {
+          CommitConflicts.checkRetryable(failure, commit, state);
+          if (attempt == MAX_ATTEMPTS) {
             throw failure;
           }
         }

@@ -1,5 +1,8 @@
 package dev.skipline.ingest.coordinator;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.skipline.catalog.state.CommitConflicts;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
@@ -44,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  * changed.
  */
 final class LoadCommitter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoadCommitter.class);
+
   /** Backfills, schema changes and restarts of storage nodes can each cost an attempt. */
   private static final int MAX_ATTEMPTS = 100;
 
@@ -242,13 +247,14 @@ final class LoadCommitter {
       try (CatalogLease lease = catalog.readState()) {
         Commit commit = prepareCommit.apply(lease.getState()).withRowRevisions(lease.getState());
         context.checkCancellation();
-        return job.commitWrite(commit, context);
-      } catch (SqlException failure) {
-        if (failure.getState() != SqlState.SERIALIZATION_FAILURE
-            || failure instanceof TransactionConflictException
-            || RangeOverwrite.isConflict(failure.getMessage())
-            || attempt == MAX_ATTEMPTS) {
-          throw failure;
+        try {
+          return job.commitWrite(commit, context);
+        } catch (SqlException failure) {
+          CommitConflicts.checkRetryable(failure, commit, lease.getState());
+          if (attempt == MAX_ATTEMPTS) {
+            throw failure;
+          }
+          LOGGER.info("Write {} is prepared again: {}", job.getWriteId(), failure.getMessage());
         }
       }
     }

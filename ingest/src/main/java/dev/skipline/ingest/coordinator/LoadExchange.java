@@ -93,7 +93,7 @@ record LoadExchange(
             state -> {
               if (!state.isCommittable(writeId)) {
                 throw SqlException.of(
-                    SqlState.SERIALIZATION_FAILURE, "write %d has expired or failed", writeId);
+                    SqlState.CLUSTER_UNAVAILABLE, "write %d has expired or failed", writeId);
               }
               if (System.nanoTime() - deadlineNanos > 0) {
                 throw SqlException.of(

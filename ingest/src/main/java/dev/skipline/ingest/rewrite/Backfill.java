@@ -1,5 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
+import dev.skipline.catalog.state.CommitConflicts;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.Commit;
@@ -69,11 +70,15 @@ public final class Backfill {
           if (error != null && throwsRollupError) {
             throw new SqlException(error.state(), error.message());
           }
-          job.commitWrite(
-              error == null && plan.isFull(nodeCount)
-                  ? commit
-                  : commit.withReadyProjection(projectionId),
-              context);
+          if (error != null || !plan.isFull(nodeCount)) {
+            commit = commit.withReadyProjection(projectionId);
+          }
+          try {
+            job.commitWrite(commit, context);
+          } catch (SqlException failure) {
+            CommitConflicts.checkRetryable(failure, commit, lease.getState());
+            throw failure;
+          }
         }
         failureCount = 0;
       } catch (SqlException failure) {
