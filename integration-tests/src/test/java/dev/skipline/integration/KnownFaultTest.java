@@ -156,25 +156,31 @@ class KnownFaultTest {
   }
 
   @Test
-  @ExpectedFailure("N406")
-  void waitingShardOutlastsRestartOfStorageNode() throws Exception {
+  void waitingShardOutlastsRestartsOfAllStorageNodes() throws Exception {
     cluster.executeSql("CREATE TABLE waiting (id integer)");
     try (var executor = Executors.newSingleThreadExecutor();
-        Connection connection = cluster.connect()) {
-      TestCluster.executeSql(connection, "BEGIN; SET skipline.load_id = 'waiting'");
-      KnownIssues.copyText(connection, "COPY waiting FROM STDIN (SHARD '0/2')", "1\n");
-      var outcome =
-          executor.submit(
-              () -> KnownIssues.findSqlState(() -> Shards.awaitShards(connection, "waiting")));
+        Connection first = cluster.connect();
+        Connection second = cluster.connect()) {
+      String beginning = "BEGIN; SET skipline.load_id = 'waiting'; SET statement_timeout = '5min'";
+      TestCluster.executeSql(first, beginning);
+      KnownIssues.copyText(first, "COPY waiting FROM STDIN (SHARD '0/2')", "1\n");
+      var firstCommit =
+          executor.submit(() -> {
+            Shards.commitShard(first, "waiting");
+            return null;
+          });
       waitUntil(() -> cluster.queryRows(Shards.COUNT_WAITING_SQL).equals(List.of("1")));
       // The shard calls one more storage node each second.
-      Thread.sleep(Duration.ofSeconds(5));
-      cluster.killNodes("storage-3");
-      cluster.startNodes("storage-3");
-      boolean hasFailed = holdsWithin(Duration.ofMinutes(2), outcome::isDone);
-      connection.abort(Runnable::run);
-      assertThat(hasFailed).as("the shard has stopped waiting").isFalse();
+      Thread.sleep(Duration.ofSeconds(3));
+      cluster.killNodes("storage-1", "storage-2", "storage-3");
+      cluster.startNodes("storage-1", "storage-2", "storage-3");
+      waitUntilNodeCount("role = 'storage' AND state = 'up'", 3);
+      TestCluster.executeSql(second, beginning);
+      KnownIssues.copyText(second, "COPY waiting FROM STDIN (SHARD '1/2')", "2\n");
+      Shards.commitShard(second, "waiting");
+      firstCommit.get();
     }
+    assertThat(cluster.queryRows("TABLE waiting")).containsExactlyInAnyOrder("1", "2");
   }
 
   /** Runs last, because it removes a node. */

@@ -1,24 +1,13 @@
 package dev.skipline.integration;
 
 import static dev.skipline.integration.KnownIssues.copyText;
-import static dev.skipline.integration.KnownIssues.findSqlState;
 import static dev.skipline.integration.KnownIssues.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.backup.store.StoreLocation;
 import dev.skipline.backup.store.StoreSource;
-import dev.skipline.catalog.state.CatalogCommand;
-import dev.skipline.catalog.state.CatalogEntry;
-import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.catalog.state.Commit;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
-import dev.skipline.core.schema.Projection;
-import dev.skipline.storage.part.Part;
-import dev.skipline.storage.part.Table;
 import java.io.ByteArrayInputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,7 +15,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,26 +47,6 @@ class KnownIssueTest {
     cluster.copyCsv("gains", "0.5\n1.5\n".repeat(25_000));
     String countProjections = listProjections("SELECT gain, count(*) FROM gains GROUP BY 1");
     assertThat(listProjections("SELECT sum(gain) FROM gains")).isEqualTo(countProjections);
-  }
-
-  @Test
-  @ExpectedFailure("V31")
-  void violatedInvariantIsNotReportedAsConflict() throws Exception {
-    cluster.executeSql("CREATE TABLE invariants AS SELECT 1 AS id");
-    CatalogState state = KnownIssues.readCatalogState(cluster);
-    Table table = state.tables().get("invariants");
-    state =
-        state.applyEntry(
-            new CatalogEntry("begin", 0, new CatalogCommand.BeginWrite(table.schema().id())));
-    long writeId = state.findResult("begin").getValueOrThrow();
-    // No retry can make a write own the files of another.
-    List<Part> foreignParts = table.getParts(Projection.BASE_ID).streamParts().toList();
-    Commit commit =
-        Commit.of(writeId, table.schema(), List.of(), foreignParts).withLoad("foreign", "");
-    var result = state.applyEntry(new CatalogEntry("commit", 0, commit)).findResult("commit");
-    SqlException failure = catchThrowableOfType(SqlException.class, result::getValueOrThrow);
-    runSetup(() -> assertThat(failure).hasMessageContaining("does not belong to write"));
-    assertThat(failure.getState()).isNotEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   @Test
@@ -214,39 +182,6 @@ class KnownIssueTest {
         WHERE EXISTS (SELECT FROM generate_series(-400000, 0) AS b(k) WHERE b.k IS NOT DISTINCT FROM a.k)
         """,
         "57014");
-  }
-
-  @Test
-  @ExpectedFailure("N413")
-  void retryOfOneShardOfDroppedLoadIsRefused() throws Exception {
-    cluster.executeSql("CREATE TABLE sharded (id integer)");
-    try (Connection first = cluster.connect();
-        Connection second = cluster.connect();
-        var executor = Executors.newSingleThreadExecutor()) {
-      copyShard(first, 0);
-      copyShard(second, 1);
-      var firstCommit =
-          executor.submit(() -> {
-            Shards.commitShard(first, "sharded");
-            return null;
-          });
-      Shards.commitShard(second, "sharded");
-      firstCommit.get();
-      cluster.executeSql("ALTER TABLE sharded DROP LOAD 'shards'");
-
-      assertThat(
-              findSqlState(() -> {
-                copyShard(second, 1);
-                TestCluster.executeSql(second, "SET statement_timeout = '3s'");
-                Shards.commitShard(second, "sharded");
-              }))
-          .isEqualTo("23505");
-    }
-  }
-
-  private static void copyShard(Connection connection, int index) throws Exception {
-    TestCluster.executeSql(connection, "BEGIN; SET skipline.load_id = 'shards'");
-    copyText(connection, "COPY sharded FROM STDIN (SHARD '" + index + "/2')", index + "\n");
   }
 
   private static void assertNotRefused(String sql, String bugState) throws Exception {

@@ -68,6 +68,29 @@ class LoadOutcomeTest {
   }
 
   @Test
+  void unchangedShardsOfARemovedLoadWaitOnlyForRunningWrites() throws Exception {
+    for (String table : List.of("retried", "corrected")) {
+      cluster.executeSql("CREATE TABLE " + table + " (n int)");
+      assertThat(commitShards(table, "1", "2", "3")).containsOnly(SUCCESS);
+      cluster.executeSql("ALTER TABLE " + table + " DROP LOAD 'a'");
+    }
+    Connection slowShard = openShard("corrected", 2, 3, "4");
+    List<CompletableFuture<String>> corrections = new ArrayList<>();
+    List<CompletableFuture<String>> retries = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      String row = Integer.toString(index + 1);
+      corrections.add(startShardCommit(openShard("corrected", index, 3, row), "corrected"));
+      Connection retry = openShard("retried", index, 3, row);
+      executeSql(retry, "SET statement_timeout = '2min'");
+      retries.add(startShardCommit(retry, "retried"));
+    }
+    assertThat(retries).map(CompletableFuture::join).containsOnly("23505");
+    corrections.add(startShardCommit(slowShard, "corrected"));
+    assertThat(corrections).map(CompletableFuture::join).containsOnly(SUCCESS);
+    assertThat(cluster.queryRows("TABLE corrected")).containsExactlyInAnyOrder("1", "2", "4");
+  }
+
+  @Test
   void divisionAmongShardsIsNotPartOfTheContent() throws Exception {
     cluster.executeSql("CREATE TABLE divided (n int)");
     assertThat(commitShards("divided", "1", "2", "3")).containsOnly(SUCCESS);

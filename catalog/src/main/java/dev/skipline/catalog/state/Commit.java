@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Atomically removes and adds parts of one table, and closes the write.
  *
  * <p>A failed precondition is a SERIALIZATION_FAILURE that leaves the write open, so that the
- * writer can complete its work and commit again; see {@link CommitConflicts}. The preconditions are:
+ * writer can complete its work and commit again; see {@link CommitConflicts}. The preconditions
+ * are:
  *
  * <ul>
  *   <li>the table's epoch is {@code schemaEpoch};

@@ -3,8 +3,6 @@ package dev.skipline.catalog.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.FileId;

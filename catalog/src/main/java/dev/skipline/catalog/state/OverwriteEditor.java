@@ -3,8 +3,6 @@ package dev.skipline.catalog.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;

@@ -2,8 +2,11 @@ package dev.skipline.catalog.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.skipline.catalog.TestCatalog;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearningSettings;
@@ -110,10 +113,38 @@ class CatalogStateTest {
   }
 
   @Test
+  void violatedInvariantIsNotReportedAsConflict() {
+    long first = commitLoad("a", BASE);
+    long second = commitLoad("b", BASE);
+    CatalogState state = catalog.getState();
+    List<Part> inputs = listParts(BASE);
+    // No retry can make a write own the files of another.
+    Commit foreign =
+        Commit.of(catalog.beginWrite(), catalog.getTable().schema(), List.of(), inputs)
+            .withLoad("foreign", "");
+    assertThat(getRejection(foreign).getState()).isEqualTo(SqlState.INTERNAL_ERROR);
+
+    Commit lossyMerge = prepareRewrite(inputs, BASE, 19, first, second);
+    assertThatThrownBy(
+            () -> CommitConflicts.checkRetryable(getRejection(lossyMerge), lossyMerge, state))
+        .hasFieldOrPropertyWithValue("state", SqlState.INTERNAL_ERROR)
+        .hasMessageContaining("row count");
+
+    Commit lateMerge = prepareRewrite(inputs, BASE, 20, first, second);
+    catalog.submitCommand(prepareRewrite(inputs, BASE, 20, first, second));
+    CommitConflicts.checkRetryable(getRejection(lateMerge), lateMerge, state);
+  }
+
+  private SqlException getRejection(Commit commit) {
+    return catchThrowableOfType(SqlException.class, () -> catalog.submitCommand(commit));
+  }
+
+  @Test
   void abortedWriteCannotCommit() {
     Commit late = prepareLoad("a", "content", BASE);
     catalog.submitCommand(new CatalogCommand.AbortWrite(late.writeId()));
     assertRejected(late, "aborted");
+    assertThat(getRejection(late).getState()).isEqualTo(SqlState.CLUSTER_UNAVAILABLE);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.skipline.cli.load;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.skipline.catalog.state.RangeOverwrite;
+import dev.skipline.catalog.state.ShardConflict;
 import dev.skipline.cli.client.ConnectionUrl;
 import java.io.IOException;
 import java.sql.Connection;
@@ -94,7 +95,9 @@ public final class LoadClient {
   static boolean isRetryable(SQLException failure) {
     return RETRYABLE_STATES.matcher(String.valueOf(failure.getSQLState())).matches()
         // Only the user can decide to overwrite the rows of a concurrent load too.
-        && !RangeOverwrite.isConflict(failure.getMessage());
+        && !RangeOverwrite.isConflict(failure.getMessage())
+        // Another attempt would keep this command's table.
+        && !ShardConflict.isConflict(failure.getMessage());
   }
 
   Listener getListener() {

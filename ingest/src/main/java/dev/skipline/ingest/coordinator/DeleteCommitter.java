@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.state.CommitConflicts;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.Catalog;
@@ -8,8 +7,8 @@ import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.CommitConflicts;
 import dev.skipline.catalog.state.LoadRecord;
-import dev.skipline.catalog.state.TransactionConflictException;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;

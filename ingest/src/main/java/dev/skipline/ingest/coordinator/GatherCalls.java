@@ -25,9 +25,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class GatherCalls implements AutoCloseable {
   private static final int MAX_NODE_COUNT = 3;
-  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
+  static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
-  /** A node that fails may have answered the other members, who then call no other node. */
+  /** A node that fails may have answered the other streams, which then call no other node. */
   private static final Duration TIMEOUT_AFTER_FAILURE = Duration.ofSeconds(60);
 
   private final RelayRouter router;
@@ -78,7 +78,7 @@ final class GatherCalls implements AutoCloseable {
     }
   }
 
-  /** A call is not repeated, since the others may have been answered, so its route is tested. */
+  /** The others may have been answered when a call fails, so its route is tested first. */
   private void callNode(NodeAddress node) {
     while (!router.findRoute(node, WriteProtocol.GATHER.trafficClass(), relays)) {
       if (result.isDone()) {
@@ -97,15 +97,26 @@ final class GatherCalls implements AutoCloseable {
           if (answer != null) {
             result.complete(answer);
           } else if (!result.isDone()) {
-            SqlException error = SqlException.from(failure);
-            long delayMillis =
-                error.getState() == SqlState.CLUSTER_UNAVAILABLE
-                    ? TIMEOUT_AFTER_FAILURE.toMillis()
-                    : 0;
-            CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS)
-                .execute(() -> result.completeExceptionally(error));
+            handleFailure(node, SqlException.from(failure));
           }
         });
+  }
+
+  private void handleFailure(NodeAddress node, SqlException failure) {
+    if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE) {
+      result.completeExceptionally(failure);
+    } else if (request.input().needsConfirmation()) {
+      // Shards that the node has answered cannot commit without this one's confirmation.
+      runDelayed(HEDGE_DELAY, () -> callNode(node));
+    } else {
+      runDelayed(TIMEOUT_AFTER_FAILURE, () -> result.completeExceptionally(failure));
+    }
+  }
+
+  private static void runDelayed(Duration delay, Runnable action) {
+    CompletableFuture.delayedExecutor(
+            delay.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(action);
   }
 
   @Override

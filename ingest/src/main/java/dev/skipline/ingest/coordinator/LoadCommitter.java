@@ -1,14 +1,12 @@
 package dev.skipline.ingest.coordinator;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.skipline.catalog.state.CommitConflicts;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.CommitConflicts;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.OverwriteRules;
 import dev.skipline.catalog.state.PartSets;
@@ -16,7 +14,6 @@ import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.Restoration;
 import dev.skipline.catalog.state.TimeRange;
-import dev.skipline.catalog.state.TransactionConflictException;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -40,6 +37,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commits a new load, the removal of loads or the restoration of removed rows. When a concurrent

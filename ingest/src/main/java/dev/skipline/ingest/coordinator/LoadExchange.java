@@ -66,7 +66,7 @@ record LoadExchange(
   /**
    * The time in which all shards must repeat a committed load whose files they divide differently.
    */
-  private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration EARLIER_WRITE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -85,26 +85,38 @@ record LoadExchange(
       Predicate<CatalogState> isUnnecessary,
       QueryContext context) {
     long deadlineNanos = System.nanoTime() + GATHER_TIMEOUT.toNanos();
-    List<SortedInput> inputs =
-        callGather(
-            group,
-            position,
-            input,
-            state -> {
-              if (!state.isCommittable(writeId)) {
-                throw SqlException.of(
-                    SqlState.CLUSTER_UNAVAILABLE, "write %d has expired or failed", writeId);
-              }
-              if (System.nanoTime() - deadlineNanos > 0) {
-                throw SqlException.of(
-                    SqlState.QUERY_CANCELED,
-                    "not all shards and streams of load \"%s\" reached COMMIT within %d minutes",
-                    loadId,
-                    GATHER_TIMEOUT.toMinutes());
-              }
-              return isUnnecessary.test(state);
-            },
-            context);
+    Predicate<CatalogState> stopsWaiting =
+        state -> {
+          if (!state.isCommittable(writeId)) {
+            throw SqlException.of(
+                SqlState.CLUSTER_UNAVAILABLE, "write %d has expired or failed", writeId);
+          }
+          if (System.nanoTime() - deadlineNanos > 0) {
+            throw SqlException.of(
+                SqlState.QUERY_CANCELED,
+                "not all shards and streams of load \"%s\" reached COMMIT within %d minutes",
+                loadId,
+                GATHER_TIMEOUT.toMinutes());
+          }
+          return isUnnecessary.test(state);
+        };
+    List<SortedInput> inputs;
+    if (group.equals(SHARD_GROUP)) {
+      try (ShardWaitCheck check = new ShardWaitCheck(this, input)) {
+        inputs =
+            callGather(
+                group,
+                position,
+                input,
+                state -> {
+                  check.checkWait(state);
+                  return stopsWaiting.test(state);
+                },
+                context);
+      }
+    } else {
+      inputs = callGather(group, position, input, stopsWaiting, context);
+    }
     if (inputs != null
         && inputs.stream().anyMatch(other -> !other.schemaIds().equals(input.schemaIds()))) {
       throw SqlException.of(
@@ -122,19 +134,7 @@ record LoadExchange(
       SortedInput input,
       Predicate<CatalogState> stopsWaiting,
       QueryContext context) {
-    try (GatherCalls calls =
-        new GatherCalls(
-            client.getRelayRouter(),
-            relays,
-            new GatherRequest(
-                createKey(group),
-                position.index(),
-                position.count(),
-                input,
-                replacedLoadIds,
-                null,
-                0),
-            GATHER_TIMEOUT.multipliedBy(2))) {
+    try (GatherCalls calls = createCalls(createKey(group), position, input)) {
       calls.startCalls(readState());
       while (!awaitCompletion(calls.getResult(), context)) {
         CatalogState state = readState();
@@ -146,6 +146,14 @@ record LoadExchange(
       }
       return context.awaitResult(calls.getResult()).inputs();
     }
+  }
+
+  GatherCalls createCalls(List<String> key, LoadTopology.Position position, SortedInput input) {
+    return new GatherCalls(
+        client.getRelayRouter(),
+        relays,
+        new GatherRequest(key, position.index(), position.count(), input, replacedLoadIds, null, 0),
+        GATHER_TIMEOUT.multipliedBy(2));
   }
 
   /**
@@ -307,7 +315,7 @@ record LoadExchange(
     String group = "compare " + List.of(load.loadNumber(), shard.count(), replacedLoadIds);
     long deadlineNanos = System.nanoTime() + COMPARISON_TIMEOUT.toNanos();
     Predicate<CatalogState> hasTimedOut = _ -> System.nanoTime() - deadlineNanos > 0;
-    if (isUnchanged(load, shard.index(), input)) {
+    if (isUnchanged(load.digest(), shard.index(), input)) {
       var _ =
           CompletableFuture.runAsync(
               () ->
@@ -329,15 +337,15 @@ record LoadExchange(
       // The digest of an unchanged shard may remain from an earlier repetition.
       if (digests.contains(contentDigest)
           || IntStream.range(0, shards.size())
-              .noneMatch(index -> isUnchanged(load, index, shards.get(index)))) {
+              .noneMatch(index -> isUnchanged(load.digest(), index, shards.get(index)))) {
         return digests;
       }
     }
     return List.of();
   }
 
-  private boolean isUnchanged(LoadRecord load, int shardIndex, SortedInput input) {
-    List<String> digests = LoadDigests.splitShards(load.digest());
+  boolean isUnchanged(String loadDigest, int shardIndex, SortedInput input) {
+    List<String> digests = LoadDigests.splitShards(loadDigest);
     return digests.size() == shard.count()
         && input.digests().getFirst().variants().contains(digests.get(shardIndex));
   }

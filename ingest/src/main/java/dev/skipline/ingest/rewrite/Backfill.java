@@ -1,9 +1,9 @@
 package dev.skipline.ingest.rewrite;
 
-import dev.skipline.catalog.state.CommitConflicts;
 import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.CommitConflicts;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;

@@ -11,7 +11,6 @@ import com.google.common.collect.Lists;
 import dev.skipline.cli.client.ConnectionUrl;
 import dev.skipline.cli.load.LoadClient;
 import dev.skipline.cli.load.LoadRequest;
-import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
@@ -415,7 +414,6 @@ class NameResolutionTest {
   }
 
   @Test
-  @ExpectedFailure("V3")
   void shardsOnBothSidesOfASwapFailAtOnce() throws Exception {
     executeSql(admin, "CREATE TABLE plain (id int)");
     try (Connection first = cluster.connect();
