@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,9 @@ class ConflictTest {
 
   /** Most threads wait for retention or compaction. */
   private static final int THREAD_COUNT = 12;
+
+  private static final int LONE_SESSION_COUNT = 8;
+  private static final int LONE_ROUND_COUNT = Integer.getInteger("conflicts.rounds", 40);
 
   private static TestCluster cluster;
 
@@ -55,6 +59,61 @@ class ConflictTest {
       }
     }
     assertThat(String.join("\n", violations)).as("seed %d", SEED).isEmpty();
+  }
+
+  /** Each session has its own table, whose small loads keep compaction and purges running. */
+  @Test
+  void sessionThatRunsAloneNeverConflicts() throws Exception {
+    Random random = new Random(SEED);
+    List<Callable<@Nullable SQLException>> sessions = new ArrayList<>();
+    for (int index = 0; index < LONE_SESSION_COUNT; index++) {
+      long seed = random.nextLong();
+      sessions.add(() -> runLoneSession(new Random(seed)));
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<@Nullable SQLException> result : threads.invokeAll(sessions)) {
+        assertThat((Throwable) result.get()).as("seed %d", SEED).isNull();
+      }
+    }
+  }
+
+  /** Returns the first error. */
+  private static @Nullable SQLException runLoneSession(Random random) throws Exception {
+    try (ConflictFixture fixture = createFixture()) {
+      for (int round = 0; round < LONE_ROUND_COUNT; round++) {
+        String insert =
+            "SET skipline.load_id = '%d'; INSERT INTO calls VALUES ('2026-01-01', %1$d), ('2026-01-01', 0)";
+        int id = 1000 + 2 * round;
+        fixture.execute(insert.formatted(id));
+        fixture.execute(insert.formatted(id + 1));
+        List<String> removals =
+            List.of(
+                "DELETE FROM calls WHERE id = " + id,
+                "DELETE FROM calls WHERE id = " + id + " WITH PURGE",
+                "ALTER TABLE calls DROP LOAD '" + id + "'");
+        SQLException error =
+            fixture.tryTransaction(
+                fixture.firstSession,
+                List.of(removals.get(random.nextInt(removals.size())), "SAVEPOINT staged"));
+        if (error != null) {
+          return error;
+        }
+      }
+      return null;
+    }
+  }
+
+  @Test
+  void retentionWaitsForAnUncommittedDelete() throws Exception {
+    try (ConflictFixture fixture = createFixture();
+        ConflictFixture marker = createFixture()) {
+      assertSucceeds(fixture, "BEGIN", "DELETE FROM calls WHERE subscriber = 0");
+      fixture.execute("ALTER TABLE calls SET (retention_days = 5000)");
+      marker.expireOldDays("calls");
+      assertSucceeds(fixture, "COMMIT");
+      cluster.waitUntilResult(
+          "SELECT count(*) FROM %s.calls WHERE day < '2010-01-01'".formatted(fixture.schema), "0");
+    }
   }
 
   @Test

@@ -174,7 +174,7 @@ class KnownFaultTest {
       Thread.sleep(Duration.ofSeconds(3));
       cluster.killNodes("storage-1", "storage-2", "storage-3");
       cluster.startNodes("storage-1", "storage-2", "storage-3");
-      waitUntilNodeCount("role = 'storage' AND state = 'up'", 3);
+      waitUntilNodeCount("state = 'up'", 3);
       TestCluster.executeSql(second, beginning);
       KnownIssues.copyText(second, "COPY waiting FROM STDIN (SHARD '1/2')", "2\n");
       Shards.commitShard(second, "waiting");

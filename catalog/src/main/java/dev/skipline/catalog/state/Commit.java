@@ -59,6 +59,7 @@ import org.jspecify.annotations.Nullable;
  * @param deletion null unless it is a DELETE; {@code retainedParts} then has the deleted rows
  * @param snapshotVersion the load version at which the writer chose the removed loads; null if
  *     there are none, and below {@link RowConflicts#FEATURE_LEVEL}
+ * @param yieldsToReservations true or null; see {@link #withYield}
  */
 @Tag(1)
 public record Commit(
@@ -79,7 +80,8 @@ public record Commit(
     @Nullable Long confirmedPosition,
     @Nullable RangeOverwrite overwrite,
     @Nullable Deletion deletion,
-    @Nullable Long snapshotVersion)
+    @Nullable Long snapshotVersion,
+    @Nullable Boolean yieldsToReservations)
     implements CatalogCommand {
   /**
    * The rows that a DELETE removes. Only its commit may keep files of removed parts in new ones.
@@ -224,6 +226,7 @@ public record Commit(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -299,6 +302,17 @@ public record Commit(
     });
   }
 
+  /**
+   * Returns this background commit with the precondition that no other write has reserved a load of
+   * a day whose declared parts it removes. A transaction could not adapt its staged commit to it.
+   * Below {@link RowConflicts#FEATURE_LEVEL} the catalog has no such precondition.
+   */
+  public Commit withYield(CatalogState state) {
+    return state.featureLevel() < RowConflicts.FEATURE_LEVEL
+        ? this
+        : copyWith(copy -> copy.yieldsToReservations = true);
+  }
+
   public Commit withDiscardedRows() {
     return copyWith(copy -> copy.discardsLostRows = true);
   }
@@ -352,7 +366,8 @@ public record Commit(
         copy.confirmedPosition,
         copy.overwrite,
         copy.deletion,
-        copy.snapshotVersion);
+        copy.snapshotVersion,
+        copy.yieldsToReservations);
   }
 
   /** The components that a copy may change. */
@@ -371,5 +386,6 @@ public record Commit(
     @Nullable RangeOverwrite overwrite = overwrite();
     @Nullable Deletion deletion = deletion();
     @Nullable Long snapshotVersion = snapshotVersion();
+    @Nullable Boolean yieldsToReservations = yieldsToReservations();
   }
 }

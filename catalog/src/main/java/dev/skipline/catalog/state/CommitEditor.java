@@ -80,6 +80,7 @@ final class CommitEditor {
         commit.writeId());
 
     List<Part> namedParts = resolveRemovedParts();
+    checkReservations(namedParts);
     checkRowRevisions();
     checkAddedFiles();
     Long removalId = commit.restoredRemovalId();
@@ -180,6 +181,23 @@ final class CommitEditor {
               : Removal.Kind.REPLACEMENT);
     }
     return editor.loadVersion;
+  }
+
+  private void checkReservations(List<Part> removed) {
+    if (commit.yieldsToReservations() == null) {
+      return;
+    }
+    Set<Integer> days =
+        removed.stream()
+            .filter(part -> !table.isLearned(part.projectionId()))
+            .map(Part::day)
+            .collect(Collectors.toSet());
+    if (PendingWrite.isAnyDayReserved(editor.previous, commit.tableId(), days, commit.writeId())) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "write %d yields to a transaction that removes or restores rows of its days",
+          commit.writeId());
+    }
   }
 
   private void checkRowRevisions() {

@@ -3,7 +3,13 @@ package dev.skipline.catalog.state;
 import com.google.common.collect.ImmutableList;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.storage.part.PartSet;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +42,24 @@ public record PendingWrite(
                 write.pieces,
                 write.outcome,
                 write.restore));
+  }
+
+  /** Returns whether a write other than {@code writeId} has reserved a load of {@code days}. */
+  public static boolean isAnyDayReserved(
+      CatalogState state, long tableId, Collection<Integer> days, long writeId) {
+    Set<Long> loadNumbers = new HashSet<>();
+    state
+        .pendingWrites()
+        .forEach((otherId, write) -> {
+          if (otherId != writeId && Objects.equals(state.openWrites().get(otherId), tableId)) {
+            loadNumbers.addAll(write.reservedLoadNumbers());
+          }
+        });
+    PartSet parts = state.getTable(tableId).getParts(Projection.BASE_ID);
+    return !loadNumbers.isEmpty()
+        && days.stream()
+            .flatMap(day -> parts.getDayParts(day).stream())
+            .anyMatch(part -> part.loadNumbers().stream().anyMatch(loadNumbers::contains));
   }
 
   static void stageParts(StateEditor editor, CatalogCommand.StageParts piece) {

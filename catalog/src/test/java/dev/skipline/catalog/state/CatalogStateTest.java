@@ -135,6 +135,24 @@ class CatalogStateTest {
     CommitConflicts.checkRetryable(getRejection(lateMerge), lateMerge, state);
   }
 
+  @Test
+  void backgroundCommitYieldsToAReservationInItsDay() {
+    long first = commitLoad("a", BASE);
+    long second = commitLoad("b", BASE);
+    List<Part> inputs = listParts(BASE);
+    long third = commitLoad("c", BASE);
+    catalog.submitCommand(new CatalogCommand.RaiseFeatureLevel(RowConflicts.FEATURE_LEVEL));
+    Commit merge = prepareRewrite(inputs, BASE, 20, first, second).withYield(catalog.getState());
+    long deletingWriteId = catalog.beginWrite();
+    for (long writeId : List.of(deletingWriteId, merge.writeId())) {
+      catalog.submitCommand(new CatalogCommand.ReserveLoads(writeId, List.of(third), false));
+    }
+    assertRejected(merge, "yields");
+    catalog.submitCommand(new CatalogCommand.AbortWrite(deletingWriteId));
+    catalog.submitCommand(merge);
+    assertThat(listParts(BASE)).hasSize(2);
+  }
+
   private SqlException getRejection(Commit commit) {
     return catchThrowableOfType(SqlException.class, () -> catalog.submitCommand(commit));
   }

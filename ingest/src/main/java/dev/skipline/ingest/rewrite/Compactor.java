@@ -289,12 +289,13 @@ public final class Compactor {
         }
         List<Part> merged = plan.buildParts(job, lease.getState(), context);
         if (holdsAny(sources, catalog.getCachedState().collectReservedLoads(tableId))) {
-          // The commit would fail a DELETE that has begun meanwhile.
+          // A DELETE has begun meanwhile.
           return;
         }
         job.commitWrite(
             Commit.of(job.getWriteId(), table.schema(), plan.getRemovedParts(), merged)
-                .withRowRevisions(lease.getState()),
+                .withRowRevisions(lease.getState())
+                .withYield(lease.getState()),
             context);
         logMerges(table, sources, merged, System.nanoTime() - startNanos);
       }

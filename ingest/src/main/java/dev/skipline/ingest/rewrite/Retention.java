@@ -10,6 +10,7 @@ import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.PendingWrite;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Timestamps;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,12 @@ public final class Retention {
       return dayParts.isEmpty() && strayParts.isEmpty()
           ? null
           : new Expiry(dayParts, strayParts, firstKeptTime);
+    }
+
+    Set<Integer> collectDays() {
+      return Stream.concat(dayParts.stream(), strayParts.stream())
+          .map(Part::day)
+          .collect(Collectors.toSet());
     }
   }
 
@@ -123,10 +131,14 @@ public final class Retention {
 
   /**
    * Removes the expired days and their stray rows in one commit, so that no query sees a part of a
-   * day. The days therefore stay for as long as the stray parts cannot be rewritten.
+   * day. The days therefore stay for as long as the stray parts cannot be rewritten, or a
+   * transaction has reserved a load of one.
    */
   void removeExpiredRows(Table cachedTable) {
-    if (Expiry.find(cachedTable) == null) {
+    Expiry cachedExpiry = Expiry.find(cachedTable);
+    if (cachedExpiry == null
+        || PendingWrite.isAnyDayReserved(
+            catalog.getCachedState(), cachedTable.schema().id(), cachedExpiry.collectDays(), 0)) {
       return;
     }
     try (CatalogLease lease = catalog.readState()) {
@@ -157,7 +169,8 @@ public final class Retention {
           Commit.of(job.getWriteId(), table.schema(), plan.getRemovedParts(), addedParts)
               .withRetention()
               .withRetainedParts(retainedParts)
-              .withRowRevisions(state),
+              .withRowRevisions(state)
+              .withYield(state),
           context);
     }
   }
