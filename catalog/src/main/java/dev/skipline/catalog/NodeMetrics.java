@@ -1,5 +1,7 @@
 package dev.skipline.catalog;
 
+import dev.skipline.core.codec.Tag;
+
 /**
  * What a node reports about itself.
  *
@@ -9,6 +11,7 @@ package dev.skipline.catalog;
  * @param clockNanos the monotonic clock of the process
  * @param protocolVersion the latest that the process speaks
  * @param failedDriveCount the drives that have failed or are read-only
+ * @param deviceId identifies, on the node's host, the file system of a storage node; 0 if unknown
  */
 public record NodeMetrics(
     long cpuNanos,
@@ -18,7 +21,8 @@ public record NodeMetrics(
     int damagedFileCount,
     long clockNanos,
     int protocolVersion,
-    int failedDriveCount) {
+    int failedDriveCount,
+    @Tag(Tag.FIRST_HINT) long deviceId) {
   public NodeMetrics(
       long cpuNanos,
       double cpuCores,
@@ -35,10 +39,11 @@ public record NodeMetrics(
         damagedFileCount,
         clockNanos,
         protocolVersion,
+        0,
         0);
   }
 
-  public NodeMetrics withFailedDrives(int count) {
+  public NodeMetrics withDrive(boolean hasFailed, long newDeviceId) {
     return new NodeMetrics(
         cpuNanos,
         cpuCores,
@@ -47,6 +52,7 @@ public record NodeMetrics(
         damagedFileCount,
         clockNanos,
         protocolVersion,
-        count);
+        hasFailed ? 1 : 0,
+        newDeviceId);
   }
 }

@@ -72,10 +72,7 @@ public final class InputSplitter {
                 "%s: invalid byte sequence for the file's encoding",
                 options.fileName());
           } catch (IOException failure) {
-            throw new SqlException(
-                SqlState.IO_ERROR,
-                options.fileName() + ": cannot read the input: " + failure.getMessage(),
-                failure);
+            throw SqlException.fromIoFailure(options.fileName() + ": cannot read the input", failure);
           }
           return null;
         });

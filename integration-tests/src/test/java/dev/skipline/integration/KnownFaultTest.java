@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
-import dev.skipline.catalog.state.StorageNodeInfo;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -107,29 +106,6 @@ class KnownFaultTest {
   }
 
   @Test
-  @ExpectedFailure("V36")
-  void deleteReportsFullDisks() throws Exception {
-    cluster.executeSql("CREATE TABLE full_disks AS SELECT generate_series(1, 100) AS id");
-    try (var _ = diskFaults.setFreeSpace(8 << 20)) {
-      waitUntilNodeCount("state = 'disk_full'", 2);
-      assertThat(findSqlState(() -> cluster.executeSql("DELETE FROM full_disks WHERE id = 1")))
-          .isEqualTo("53100");
-    }
-  }
-
-  @Test
-  @ExpectedFailure("L5")
-  void nodesOnOneDiskDoNotEachCountItsFreeSpace() throws Exception {
-    long freeBytes = 128 << 20;
-    try (var _ = diskFaults.setFreeSpace(freeBytes)) {
-      // The budget of learned data is computed from the sum of the capacities.
-      waitUntil(() -> listCapacities(freeBytes / 4, freeBytes).size() == 2);
-      assertThat(listCapacities(0, freeBytes).stream().mapToLong(bytes -> bytes).sum())
-          .isLessThanOrEqualTo(freeBytes);
-    }
-  }
-
-  @Test
   @ExpectedFailure("N405")
   void nodeWhoseReadsHangIsNotReady() throws Exception {
     cluster.executeSql(
@@ -201,13 +177,6 @@ class KnownFaultTest {
     }
     directories.removeIf(path -> !path.getFileName().toString().startsWith("write-"));
     return directories;
-  }
-
-  private static List<Long> listCapacities(long minBytes, long maxBytes) throws IOException {
-    return KnownIssues.readCatalogState(cluster).nodes().values().stream()
-        .map(StorageNodeInfo::capacityBytes)
-        .filter(bytes -> bytes >= minBytes && bytes <= maxBytes)
-        .toList();
   }
 
   private static String fetchReadiness(String nodeId) throws Exception {

@@ -262,6 +262,7 @@ public final class Dispatcher<T> implements AutoCloseable {
     SqlException failure = task.failure;
     if (failure != null
         && (failure.getState() == SqlState.INSUFFICIENT_RESOURCES
+            || failure.getState() == SqlState.DISK_FULL
             || failure.getState() == SqlState.QUERY_CANCELED
             || failure.getState() == SqlState.INTERNAL_ERROR)) {
       return failure;

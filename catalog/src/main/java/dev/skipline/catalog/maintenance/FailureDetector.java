@@ -1,5 +1,7 @@
 package dev.skipline.catalog.maintenance;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Comparators;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.CatalogProtocol.Heartbeat;
@@ -27,6 +29,8 @@ public final class FailureDetector {
   private static final long MAX_USABLE_BYTES = 1L << 50;
 
   private record Report(Heartbeat heartbeat, long registrationPosition, long receivedNanos) {}
+
+  private record Volume(String host, long deviceId) {}
 
   private record Registration(long position, long noticedNanos) {}
 
@@ -109,16 +113,29 @@ public final class FailureDetector {
     return changes;
   }
 
-  /** Returns the capacities that give a node's usable space with an error of over a quarter. */
+  /**
+   * Returns the capacities that give a node's usable space with an error of over a quarter. The
+   * nodes on one file system each get an equal share of its space.
+   */
   Map<Integer, Long> findCapacityChanges(CatalogState state) {
+    Multiset<Volume> volumes = HashMultiset.create();
+    for (StorageNodeInfo node : state.nodes().values()) {
+      NodeMetrics metrics = findMetrics(node.id());
+      if (metrics != null && metrics.deviceId() != 0) {
+        volumes.add(new Volume(node.address().host(), metrics.deviceId()));
+      }
+    }
     Map<Integer, Long> changes = new TreeMap<>();
     for (StorageNodeInfo node : state.nodes().values()) {
       NodeMetrics metrics = findMetrics(node.id());
       if (metrics != null && node.isLive()) {
-        long usableBytes = Math.min(metrics.usableBytes(), MAX_USABLE_BYTES);
+        int nodeCount = volumes.count(new Volume(node.address().host(), metrics.deviceId()));
+        long usableBytes =
+            Math.clamp(metrics.usableBytes() - MIN_USABLE_BYTES, 0, MAX_USABLE_BYTES)
+                / Math.max(1, nodeCount);
         long capacityBytes =
             Math.max(
-                1, state.getNodeFiles(node.id()).storedBytes() + usableBytes - MIN_USABLE_BYTES);
+                1, state.getNodeFiles(node.id()).storedBytes() + usableBytes);
         if (Math.abs(capacityBytes - node.capacityBytes())
             > usableBytes / 4 + capacityBytes / 100 + MIN_CAPACITY_CHANGE_BYTES) {
           changes.put(node.id(), capacityBytes);

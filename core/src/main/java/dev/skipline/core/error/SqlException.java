@@ -1,5 +1,6 @@
 package dev.skipline.core.error;
 
+import com.google.common.base.Throwables;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.FormatMethod;
@@ -40,11 +41,29 @@ public class SqlException extends RuntimeException {
       case SqlException error -> error;
       case CompletionException _, ExecutionException _ when cause != null ->
           from(requireNonNull(cause));
+      case IOException _, UncheckedIOException _ when isDiskFull(failure) ->
+          new SqlException(SqlState.DISK_FULL, "no space is left on the disk", failure);
       case IOException _, UncheckedIOException _ ->
           new SqlException(SqlState.IO_ERROR, failure.toString(), failure);
       case OutOfMemoryError _ -> new SqlException(SqlState.OUT_OF_MEMORY, "out of memory", failure);
       default -> new SqlException(SqlState.INTERNAL_ERROR, failure.toString(), failure);
     };
+  }
+
+  /** Converts the {@code failure} of a file operation, which {@code context} describes. */
+  public static SqlException fromIoFailure(String context, IOException failure) {
+    return new SqlException(
+        isDiskFull(failure) ? SqlState.DISK_FULL : SqlState.IO_ERROR,
+        context + ": " + failure.getMessage(),
+        failure);
+  }
+
+  /** Java reports ENOSPC and EDQUOT only by their messages. */
+  private static boolean isDiskFull(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .map(cause -> String.valueOf(cause.getMessage()))
+        .anyMatch(message ->
+            message.endsWith("No space left on device") || message.endsWith("Disk quota exceeded"));
   }
 
   /** Waits for {@code future}, and throws its failure as {@link #from} converts it. */

@@ -42,7 +42,7 @@ public final class SpillFile implements AutoCloseable {
     this.space = space;
   }
 
-  /** Writes the remaining {@code bytes}, or throws DISK_FULL if they exceed the quota. */
+  /** Writes the remaining {@code bytes}, or throws DISK_FULL if the quota or disk has no room. */
   public Block appendBytes(ByteBuffer bytes) {
     ByteBuffer heap =
         bytes.hasArray() ? bytes : ByteBuffer.allocate(bytes.remaining()).put(bytes.slice()).flip();
@@ -50,9 +50,12 @@ public final class SpillFile implements AutoCloseable {
         new Block(reserveBytes(heap.remaining()), heap.remaining(), computeChecksum(heap));
     int start = heap.arrayOffset() + heap.position();
     try {
-      accessFile(block.offset, target -> target.write(heap.array(), start, block.length));
+      accessFile(block.offset, target -> {
+        space.checkDiskSpace();
+        target.write(heap.array(), start, block.length);
+      });
     } catch (IOException failure) {
-      throw SqlException.of(SqlState.IO_ERROR, "cannot write a spill file: %s", failure);
+      throw SqlException.fromIoFailure("cannot write a spill file", failure);
     }
     return block;
   }
@@ -63,7 +66,7 @@ public final class SpillFile implements AutoCloseable {
     try {
       accessFile(block.offset, source -> source.readFully(bytes));
     } catch (IOException failure) {
-      throw SqlException.of(SqlState.IO_ERROR, "cannot read a spill file: %s", failure);
+      throw SqlException.fromIoFailure("cannot read a spill file", failure);
     }
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     if (computeChecksum(buffer) != block.checksum) {

@@ -1,5 +1,6 @@
 package dev.skipline.engine.spill;
 
+import dev.skipline.storage.io.LoadReserve;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
@@ -124,6 +125,10 @@ public final class SpillSpace {
           quotaBytes >> 20);
     }
     writtenBytes.addAndGet(bytes);
+  }
+
+  void checkDiskSpace() {
+    LoadReserve.checkSpace(directory, usedBytes.get());
   }
 
   void releaseBytes(long bytes) {

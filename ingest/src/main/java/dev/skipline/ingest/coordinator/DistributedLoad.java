@@ -163,6 +163,7 @@ final class DistributedLoad implements CopyLoad {
       List<Column> columns,
       Map<String, String> statementOptions,
       QueryContext context) {
+    job.allowLoadReserve();
     columns.forEach(column -> lastListedColumnId = Math.max(lastListedColumnId, column.id()));
     return appendInput(clientInput, columns, statementOptions, true, context);
   }

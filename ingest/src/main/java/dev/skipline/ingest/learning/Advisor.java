@@ -52,9 +52,6 @@ final class Advisor {
   /** Reading a rollup with more rows per base row costs about as much as the base layout. */
   private static final double USELESS_GROUP_SHARE = 1.0 / 3;
 
-  /** Learned projections leave this share of the disks free, and take at most half of the rest. */
-  private static final double RESERVED_DISK_SHARE = 0.1;
-
   /** A search is followed by a pause of this many times its CPU time. */
   private static final int PAUSE_FACTOR = 2;
 
@@ -84,6 +81,7 @@ final class Advisor {
   private final WorkloadLog log;
   private final Benefits benefits;
   private final IndexForecast indexForecast = new IndexForecast(System::nanoTime);
+  private final DiskCapacities capacities = new DiskCapacities(System::nanoTime);
 
   /** When the next search may start, depending on the growth of {@code loggedNanos}. */
   private record Pause(long minEndNanos, long maxEndNanos, double loggedNanos) {}
@@ -143,8 +141,20 @@ final class Advisor {
     return Footprint.listFootprints(table, RowCounts.of(table));
   }
 
-  /** Returns the bytes that one replica of the learned parts of {@code table} may take. */
+  /** Returns the bytes up to which one replica of the learned parts of {@code table} may grow. */
   private static double computeBudget(CatalogState state, Table table, List<Footprint> footprints) {
+    return computeBudget(state, table, footprints, DiskCapacities.computeFreeBytes(state));
+  }
+
+  /** Like {@link #computeBudget}, for the parts that exist: temporary files displace none. */
+  private double computeLongTermBudget(
+      CatalogState state, Table table, List<Footprint> footprints) {
+    return computeBudget(state, table, footprints, capacities.computeLongTermFreeBytes(state));
+  }
+
+  /** The parts take at most half of the space that would be free without them. */
+  private static double computeBudget(
+      CatalogState state, Table table, List<Footprint> footprints, double freeBytes) {
     PartSet base = table.getParts(Projection.BASE_ID);
     double baseBytes = (double) CatalogState.countBytes(base.streamParts().toList());
     // An index takes as many bytes per row in a narrow table as in a wide one.
@@ -155,17 +165,7 @@ final class Advisor {
                 MIN_ROW_BYTES * (double) base.getRowCount(),
                 baseBytes,
                 MAX_ROW_BYTES_FACTOR * baseBytes);
-    double freeBytes = 0;
-    for (StorageNodeInfo node : state.nodes().values()) {
-      if (node.capacityBytes() == 0) {
-        return budgetBytes;
-      }
-      freeBytes +=
-          (1 - RESERVED_DISK_SHARE) * node.capacityBytes()
-              - state.getNodeFiles(node.id()).storedBytes();
-    }
-    return Math.clamp(
-        (freeBytes / state.replicaCount() + sumBytes(footprints)) / 2, 0, budgetBytes);
+    return Math.clamp((freeBytes + sumBytes(footprints)) / 2, 0, budgetBytes);
   }
 
   private static double sumBytes(List<Footprint> footprints) {
@@ -180,7 +180,7 @@ final class Advisor {
       return false;
     }
     List<Footprint> footprints = listFootprints(table);
-    double budgetBytes = computeBudget(state, table, footprints);
+    double budgetBytes = computeLongTermBudget(state, table, footprints);
     double excessBytes =
         Math.min(
             sumBytes(footprints) - budgetBytes,
@@ -264,7 +264,8 @@ final class Advisor {
   private boolean createProjections(Table cachedTable) {
     LearningSettings settings = catalog.getCachedState().learning();
     if (cachedTable.getParts(Projection.BASE_ID).getRowCount() < settings.getMinTableRows()
-        || log.sumNanos(cachedTable.schema().id()) < settings.getThresholdNanos()) {
+        || log.sumNanos(cachedTable.schema().id()) < settings.getThresholdNanos()
+        || hasTemporaryExcess(catalog.getCachedState(), cachedTable)) {
       return false;
     }
     RollupSelector.Selection selection = selectProjections(cachedTable.schema().id());
@@ -283,6 +284,13 @@ final class Advisor {
       }
     }
     return hasChanged;
+  }
+
+  /** A candidate would have to displace this excess too, although it will end by itself. */
+  private boolean hasTemporaryExcess(CatalogState state, Table table) {
+    List<Footprint> footprints = listFootprints(table);
+    return computeBudget(state, table, footprints)
+        < Math.min(sumBytes(footprints), computeLongTermBudget(state, table, footprints));
   }
 
   private RollupSelector.Selection selectProjections(long tableId) {

@@ -64,6 +64,10 @@ public record HeldRowSorter(WriteJob job, Shuffle shuffle) {
     try {
       return shuffle.sortInput(node, job.allocateSplitId(), rows, true);
     } catch (SqlException failure) {
+      if (failure.getState() == SqlState.DISK_FULL) {
+        // The job has excluded the node. Starting over would write all other runs again.
+        return sortSplit(rows);
+      }
       if (Shuffle.isNodeFailure(failure) && node.address().equals(holder)) {
         job.excludeNode(
             new WriteProtocol.NodeFailure(node.id(), failure.getState(), failure.getMessage()));

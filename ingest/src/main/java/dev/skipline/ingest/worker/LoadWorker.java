@@ -148,7 +148,7 @@ public final class LoadWorker implements AutoCloseable {
     try (var _ = store.getDrive().getWriteGate().acquirePermit()) {
       sessions
           .computeIfAbsent(writeId, _ -> new WorkerSession(store.getTemporaryDirectory(), request))
-          .renew();
+          .renew(request);
     }
     return new Capacity(THREAD_COUNT, MEMORY_BYTES, store.getUsableBytes());
   }
@@ -180,6 +180,7 @@ public final class LoadWorker implements AutoCloseable {
   private Empty storeUpload(Upload upload) throws IOException {
     store.checkSpace(upload.bytes().remaining());
     WorkerSession session = getSession(upload.writeId());
+    session.addDiskBytes(upload.bytes().remaining());
     try (FileChannel channel =
         FileChannel.open(
             session.resolvePath("split", upload.splitId()),
@@ -194,7 +195,11 @@ public final class LoadWorker implements AutoCloseable {
   }
 
   private <T> Callable<T> bindTask(long writeId, WorkerSession.Task<T> task) {
-    return () -> getSession(writeId).runTask(task);
+    return () -> {
+      WorkerSession session = getSession(writeId);
+      session.checkDiskSpace();
+      return session.runTask(task);
+    };
   }
 
   private CompletableFuture<FetchResult> startFetch(
@@ -355,6 +360,9 @@ public final class LoadWorker implements AutoCloseable {
     } catch (IOException failure) {
       throw SqlException.from(failure);
     }
+    // The other replicas send this node about as much as it sends them.
+    session.addDiskBytes(
+        request.replicas().size() * segments.stream().mapToLong(LocalFile::byteCount).sum());
     List<StorageNodeInfo> local =
         request.replicas().stream().filter(node -> store.belongsToNode(node.id())).toList();
     List<StorageNodeInfo> remote =

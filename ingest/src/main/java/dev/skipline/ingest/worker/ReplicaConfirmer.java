@@ -86,6 +86,7 @@ final class ReplicaConfirmer {
   private StoredFile replenishFile(StoredFile file, List<Integer> holderIds, Placement placement) {
     List<Integer> replicas = new ArrayList<>(holderIds);
     String reason = "too few storage nodes accept files";
+    boolean isDiskFull = false;
     while (replicas.size() < file.replicas().size()) {
       StorageNodeInfo target =
           holderIds.isEmpty()
@@ -94,7 +95,7 @@ final class ReplicaConfirmer {
                   file.byteCount(), replicas, new HashSet<>(failedNodeIds));
       if (target == null) {
         throw SqlException.of(
-            SqlState.CLUSTER_UNAVAILABLE,
+            isDiskFull ? SqlState.DISK_FULL : SqlState.CLUSTER_UNAVAILABLE,
             "only %d of the storage nodes %s still have the new file %s%s",
             holderIds.size(),
             file.replicas(),
@@ -110,6 +111,7 @@ final class ReplicaConfirmer {
       } catch (SqlException failure) {
         failedNodeIds.add(target.id());
         reason = failure.getMessage();
+        isDiskFull |= failure.getState() == SqlState.DISK_FULL;
       }
     }
     return file.withReplicas(replicas);

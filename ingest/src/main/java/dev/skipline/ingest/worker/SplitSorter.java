@@ -377,5 +377,6 @@ final class SplitSorter {
     } catch (IOException failure) {
       throw SqlException.from(failure);
     }
+    session.addDiskBytes(checksums.getByteCount());
   }
 }

@@ -1,5 +1,7 @@
 package dev.skipline.ingest.worker;
 
+import java.util.concurrent.atomic.AtomicLong;
+import dev.skipline.storage.io.LoadReserve;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.core.error.SqlException;
@@ -32,6 +34,8 @@ final class WorkerSession implements AutoCloseable {
   private volatile long renewalNanos = System.nanoTime();
   private final Cancellation cancellation = new Cancellation();
   private final CpuLimit cpuLimit;
+  private final AtomicLong diskBytes = new AtomicLong();
+  private volatile boolean leavesLoadReserve;
 
   /** Only the builds of learned data have a CPU limit. */
   private final boolean isLearning;
@@ -41,7 +45,7 @@ final class WorkerSession implements AutoCloseable {
   private int runFileCount;
 
   WorkerSession(Path temporaryDirectory, long writeId) {
-    this(temporaryDirectory, new WriteProtocol.Session(writeId, 0));
+    this(temporaryDirectory, new WriteProtocol.Session(writeId, 0, false));
   }
 
   WorkerSession(Path temporaryDirectory, WriteProtocol.Session request) {
@@ -60,7 +64,8 @@ final class WorkerSession implements AutoCloseable {
         SqlState.CLUSTER_UNAVAILABLE, "the node no longer has the write's temporary files");
   }
 
-  void renew() {
+  void renew(WriteProtocol.Session request) {
+    leavesLoadReserve = request.leavesLoadReserve();
     renewalNanos = System.nanoTime();
   }
 
@@ -101,6 +106,19 @@ final class WorkerSession implements AutoCloseable {
     } catch (IllegalStateException | IOException | SqlException failure) {
       checkOpen();
       throw failure;
+    }
+  }
+
+  /** Counts {@code byteCount} as written, and then {@linkplain #checkDiskSpace checks}. */
+  void addDiskBytes(long byteCount) {
+    diskBytes.addAndGet(byteCount);
+    checkDiskSpace();
+  }
+
+  /** Throws DISK_FULL if the write has reached a {@link LoadReserve} that it must leave. */
+  void checkDiskSpace() {
+    if (leavesLoadReserve) {
+      LoadReserve.checkSpace(directory, diskBytes.get());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.worker;
 
+import dev.skipline.catalog.state.NodeHealth;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -65,6 +66,7 @@ public final class WriteJob implements AutoCloseable {
 
   /** The nodes as the catalog last listed them, after {@code refreshCount} earlier listings. */
   private record NodeView(
+      PlacementInput input,
       Placement placement,
       BucketPlacement buckets,
       List<StorageNodeInfo> writable,
@@ -73,6 +75,7 @@ public final class WriteJob implements AutoCloseable {
       List<StorageNodeInfo> writable = new ArrayList<>(input.listWritableNodes());
       Collections.shuffle(writable);
       return new NodeView(
+          input,
           new Placement(input, ThreadLocalRandom.current().nextLong()),
           new BucketPlacement(input),
           writable,
@@ -123,7 +126,7 @@ public final class WriteJob implements AutoCloseable {
     stallDetector = StallDetector.createForRewrite(client);
     uploadPosition = catalog.getCachedState().position();
     write = beginWrite(catalog, tableId);
-    session = new WriteProtocol.Session(write.writeId(), 0);
+    session = new WriteProtocol.Session(write.writeId(), 0, true);
     nodes = NodeView.of(write.placement(), 0);
     renewer = Thread.startVirtualThread(this::renewSessions);
   }
@@ -174,7 +177,15 @@ public final class WriteJob implements AutoCloseable {
 
   /** Sets {@link WriteProtocol.Session#maxCpuNanos}, before any task starts. */
   public void setCpuLimit(long maxCpuNanos) {
-    session = new WriteProtocol.Session(getWriteId(), maxCpuNanos);
+    session = new WriteProtocol.Session(getWriteId(), maxCpuNanos, session.leavesLoadReserve());
+  }
+
+  /** Lets the write use the disk space that is reserved for loads. */
+  public void allowLoadReserve() {
+    if (session.leavesLoadReserve()) {
+      session = new WriteProtocol.Session(getWriteId(), session.maxCpuNanos(), false);
+      notifyNodes(WriteProtocol.RENEW);
+    }
   }
 
   /** Returns the ID that names the write's files, and that is a load's number. */
@@ -268,7 +279,7 @@ public final class WriteJob implements AutoCloseable {
 
   /**
    * Returns the result of {@code call}. Cancels it and throws CLUSTER_UNAVAILABLE as soon as one of
-   * its {@code dependencies} has stalled; that node is then excluded.
+   * its {@code dependencies} has stalled; that node is then excluded, as is a sole dependency whose disk is full.
    */
   <R> R awaitCall(CompletableFuture<R> call, Collection<NodeAddress> dependencies) {
     try {
@@ -283,7 +294,14 @@ public final class WriteJob implements AutoCloseable {
         }
       }
     } catch (ExecutionException failure) {
-      throw SqlException.from(requireNonNull(failure.getCause()));
+      SqlException error = SqlException.from(requireNonNull(failure.getCause()));
+      if (error.getState() == SqlState.DISK_FULL && dependencies.size() == 1) {
+        nodes.writable.stream()
+            .filter(node -> dependencies.contains(node.address()))
+            .forEach(node ->
+                recordFailure(new NodeFailure(node.id(), error.getState(), error.getMessage())));
+      }
+      throw error;
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new SqlException(SqlState.QUERY_CANCELED, "the write was interrupted", interruption);
@@ -472,11 +490,34 @@ public final class WriteJob implements AutoCloseable {
     }
   }
 
+  /** Reports that too few nodes are left for a new file. */
   SqlException createShortageError(String reason) {
-    boolean isDiskFull =
-        !failures.isEmpty()
-            && failures.values().stream()
-                .allMatch(failure -> failure.state() == SqlState.DISK_FULL);
+    NodeView view = nodes;
+    long usableCount =
+        view.writable.stream().filter(node -> !failures.containsKey(node.id())).count();
+    long fullCount =
+        view.input.nodes().stream().filter(usage -> hasFullDisk(usage.node())).count();
+    int replicaCount = view.input.replicaCount();
+    return createNodeError(
+        reason, usableCount < replicaCount && usableCount + fullCount >= replicaCount);
+  }
+
+  /** Reports that none of {@code candidates} could run a task. */
+  SqlException createShortageError(String reason, Collection<StorageNodeInfo> candidates) {
+    return createNodeError(reason, candidates.stream().anyMatch(this::hasFullDisk));
+  }
+
+  private boolean hasFullDisk(StorageNodeInfo node) {
+    NodeFailure failure = failures.get(node.id());
+    return failure == null
+        ? node.health() == NodeHealth.DISK_FULL
+        : failure.state() == SqlState.DISK_FULL;
+  }
+
+  /**
+   * @param isDiskFull whether more disk space alone would let the write succeed
+   */
+  private SqlException createNodeError(String reason, boolean isDiskFull) {
     return new SqlException(
         isDiskFull ? SqlState.DISK_FULL : SqlState.CLUSTER_UNAVAILABLE,
         reason
@@ -538,7 +579,10 @@ public final class WriteJob implements AutoCloseable {
         return new ReplicaConfirmer(new FileClient(client), lease.getState(), uploadPosition)
             .confirmReplicas(commit, context);
       } catch (SqlException failure) {
-        if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE || attempt > MAX_REFRESH_COUNT) {
+        boolean isShortage =
+            failure.getState() == SqlState.CLUSTER_UNAVAILABLE
+                || failure.getState() == SqlState.DISK_FULL;
+        if (!isShortage || attempt > MAX_REFRESH_COUNT) {
           throw failure;
         }
       }

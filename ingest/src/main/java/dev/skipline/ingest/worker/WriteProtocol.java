@@ -98,8 +98,11 @@ public final class WriteProtocol {
    *
    * @param maxCpuNanos the CPU time on one node after which its tasks fail with {@code
    *     CONFIGURATION_LIMIT_EXCEEDED}; 0 for no limit
+   * @param leavesLoadReserve whether its tasks fail with {@code DISK_FULL} rather than use the disk
+   *     space that is reserved for loads
    */
-  public record Session(long writeId, long maxCpuNanos) {}
+  public record Session(
+      long writeId, long maxCpuNanos, @Tag(Tag.FIRST_HINT) boolean leavesLoadReserve) {}
 
   /** What a node devotes to all writes together. */
   public record Capacity(int threadCount, long memoryBytes, long usableDiskBytes) {}

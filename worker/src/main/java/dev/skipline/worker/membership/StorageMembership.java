@@ -227,7 +227,7 @@ public final class StorageMembership implements AutoCloseable {
             deleter.getKeptFileCount(),
             sampler
                 .sampleMetrics(store.getUsableBytes(), store.listDamagedFiles().size())
-                .withFailedDrives(store.getDrive().acceptsWrites() ? 0 : 1),
+                .withDrive(!store.getDrive().acceptsWrites(), store.getDrive().getDeviceId()),
             scanActivity.drainShares());
     return catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT);
   }

@@ -69,6 +69,7 @@ public final class ReadProtocol {
           SqlState.QUERY_CANCELED,
           SqlState.INSUFFICIENT_RESOURCES,
           SqlState.IO_ERROR,
+          SqlState.DISK_FULL,
           SqlState.UNDEFINED_FILE,
           SqlState.DATA_CORRUPTED,
           SqlState.ADMIN_SHUTDOWN,

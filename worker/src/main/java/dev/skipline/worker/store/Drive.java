@@ -94,6 +94,8 @@ public final class Drive implements AutoCloseable {
   /** The device and inode of {@link #fileDirectory} when its files were listed. */
   private volatile @Nullable Object fileKey;
 
+  private volatile long deviceId;
+
   private int probeCount;
   private int writeFailureCount;
   private int goodProbeCount;
@@ -172,6 +174,11 @@ public final class Drive implements AutoCloseable {
     }
   }
 
+  /** Returns the device number of the file system, which is unique on this host. */
+  public long getDeviceId() {
+    return deviceId;
+  }
+
   long getUsableBytes() {
     return acceptsWrites() && canCreateFiles
         ? Math.max(0, fileDirectory.toFile().getUsableSpace() - RESERVED_BYTES)
@@ -245,6 +252,7 @@ public final class Drive implements AutoCloseable {
     // A listed file counts as a replica, even if the process died right after its rename.
     DurableFiles.syncPath(fileDirectory);
     fileKey = readFileKey();
+    deviceId = (Long) Files.getAttribute(fileDirectory, "unix:dev");
     try {
       listener.addFiles();
     } catch (IOException failure) {
