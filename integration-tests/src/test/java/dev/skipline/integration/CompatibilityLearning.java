@@ -18,6 +18,9 @@ final class CompatibilityLearning {
   /** Its index includes {@code seconds} and omits the rows whose {@code token} is NULL. */
   private static final String TEXT_LOOKUP = "SELECT seconds FROM %s.visits WHERE token = 't29000'";
 
+  /** It would change the results of {@link #GROUPING} and {@link #LOOKUP}. */
+  private static final String DELETED_ROW = "2027-01-05,1,29000,,-1\n";
+
   private static final String COSTLY_GROUPING =
       "SELECT site, sum(length(md5(account::text))) FROM %s.large GROUP BY 1";
 
@@ -56,10 +59,11 @@ final class CompatibilityLearning {
     cluster.copyCsv(
         table,
         StorageFaults.generateCsv(
-            ROW_COUNT,
-            row ->
-                "2027-01-05,%s,%s,%s,%s"
-                    .formatted(row % 20, row, row % 10 == 0 ? "t" + row : "", row % 7)));
+                ROW_COUNT,
+                row ->
+                    "2027-01-05,%s,%s,%s,%s"
+                        .formatted(row % 20, row, row % 10 == 0 ? "t" + row : "", row % 7))
+            + DELETED_ROW);
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_budget_percent = 1000");
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1ms'");
     try (Connection connection = connectWithoutCache(cluster)) {
@@ -81,6 +85,8 @@ final class CompatibilityLearning {
                 + "'")) {
       cluster.executeSql(sql);
     }
+    // The commit replaces the rollup's part, and gives the index's part a deletion vector.
+    cluster.executeSql("DELETE FROM %s WHERE seconds = -1".formatted(table));
     // The queries of a test then teach nothing.
     cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold = '1h'");
   }

@@ -32,7 +32,8 @@ class CompatibilityTest {
     "protocol-2.tar.zst, 2, 5",
     "protocol-4.tar.zst, 4, 6",
     "protocol-5.tar.zst, 5, 28",
-    "protocol-6.tar.zst, 6, 72"
+    "protocol-6.tar.zst, 6, 72",
+    "protocol-6-learned-deletions.tar.zst, 6, 74"
   })
   void opensArchivedDataDirectory(String archiveName, int protocolVersion, String loadVersion)
       throws Exception {
