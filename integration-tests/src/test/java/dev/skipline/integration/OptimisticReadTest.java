@@ -120,6 +120,8 @@ class OptimisticReadTest {
 
   @Test
   void loadVersionFollowsCommitsToOtherTables() throws Exception {
+    // The purge of an earlier test's erasure takes a load version.
+    cluster.waitUntilResult("SELECT count(*) FROM system.erasures WHERE state <> 'complete'", "0");
     changeData("CREATE TABLE @_other AS SELECT 1 AS n");
     assertThat(readOutcome("SELECT max(load_version()) FROM @"))
         .isEqualTo(queryRows(writer, "SELECT load_version()").getFirst());
