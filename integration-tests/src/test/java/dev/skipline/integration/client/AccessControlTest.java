@@ -329,6 +329,35 @@ class AccessControlTest {
   }
 
   @Test
+  void rowLimitDoesNotDistinguishAMaskedValueFromAnAbsentOne() throws Exception {
+    cluster.executeSql(
+        """
+        CREATE WORKLOAD GROUP masking WITH (max_rows_read = 1);
+        CREATE USER mask_reader PASSWORD 'secret' WORKLOAD GROUP masking;
+        CREATE TABLE phones AS SELECT g % 100 AS site, g AS phone FROM generate_series(1, 5005) g;
+        CREATE INDEX ON phones (phone)\
+        """);
+    try (Connection reader = connectAs("mask_reader")) {
+      for (String definition :
+          List.of(
+              "CASE WHEN site <> 5 THEN phone END AS phone FROM phones",
+              "coalesce(CASE WHEN site = 5 THEN NULL ELSE phone END, 0) AS phone FROM phones",
+              "CASE WHEN site <> 5 THEN phone END AS phone FROM phones GROUP BY 1")) {
+        cluster.executeSql(
+            "CREATE OR REPLACE VIEW masked_phones AS SELECT %s; GRANT SELECT ON masked_phones TO mask_reader"
+                .formatted(definition));
+        String query = "SELECT * FROM masked_phones WHERE phone = ";
+        assertThat(describeOutcome(reader, query + 5005))
+            .as(definition)
+            .isEqualTo(describeOutcome(reader, query + 9005));
+        assertThat(describeOutcome(reader, "TABLE masked_phones")).isEqualTo("53400");
+      }
+    } finally {
+      cluster.executeSql("DROP TABLE phones CASCADE");
+    }
+  }
+
+  @Test
   void rowLimitOfAReadableTableDoesNotDependOnHiddenRowsOrOnTheReadersOwnView() throws Exception {
     cluster.executeSql(
         """

@@ -19,6 +19,7 @@ import dev.skipline.planner.plan.PlanContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  * cannot fail below it, and removes it wherever it protects nothing.
  */
 public final class SecurityBarriers {
+  private static final Set<String> CONDITIONAL_FUNCTIONS = Set.of("case", "and", "or");
+
   private SecurityBarriers() {}
 
   /**
@@ -86,7 +89,7 @@ public final class SecurityBarriers {
     }
   }
 
-  /** Returns {@code view} behind a barrier, unless it hides no row. */
+  /** Returns {@code view} behind a barrier, unless it hides no row and masks no value. */
   public static Plan addBarrier(Plan view, PlanContext context) {
     if (!hidesRows(view)) {
       return view;
@@ -135,7 +138,15 @@ public final class SecurityBarriers {
     return plan instanceof Plan.Selection
         || plan instanceof Plan.Join
         || plan instanceof Plan.Unnest
+        || PlanExpressions.listExpressions(plan).stream().anyMatch(SecurityBarriers::masksValues)
         || plan.getInputs().stream().anyMatch(SecurityBarriers::hidesRows);
+  }
+
+  /** A filter on such an expression prunes by each operand, also in rows that do not show it. */
+  private static boolean masksValues(Expression expression) {
+    return expression instanceof Call call
+        && (CONDITIONAL_FUNCTIONS.contains(call.function())
+            || call.arguments().stream().anyMatch(SecurityBarriers::masksValues));
   }
 
   /** {@code plan} must have its predicates pushed down, and so has the result. */
