@@ -1,6 +1,7 @@
 // The tab keeps a token that expires, never the password.
 const SESSION_KEY = "skipline.session";
-const WARNING_KEY = "skipline.logOutWarning";
+const ENDED_SESSION_KEY = "skipline.endedSession";
+export const DRAFT_KEY = "skipline.draft";
 const MONITOR_TIMEOUT_MILLISECONDS = 4000;
 const LOG_OUT_TIMEOUT_MILLISECONDS = 10_000;
 const UNAUTHORIZED = 401;
@@ -55,21 +56,21 @@ export async function logOut() {
       warning = `This tab is logged out, but its token stays valid until it expires or the password changes: ${error.message}`;
     }
   }
-  eraseSession(warning);
+  eraseSession({ warning });
 }
 
-/** Returns the warning of the logout that led to this page, or an empty string. */
-export function getLogOutWarning() {
-  return sessionStorage.getItem(WARNING_KEY) ?? "";
+/** Returns the {warning, user, draft} of the login whose end led to this page. Each is optional. */
+export function getEndedSession() {
+  return JSON.parse(sessionStorage.getItem(ENDED_SESSION_KEY)) ?? {};
 }
 
 /**
  * Erases the token, draft and history, and loads a new page. That closes the connections, which
  * stops their statements. Unlike a reload, it restores no form field.
  */
-function eraseSession(warning = "") {
+function eraseSession(endedSession = {}) {
   sessionStorage.clear();
-  sessionStorage.setItem(WARNING_KEY, warning);
+  sessionStorage.setItem(ENDED_SESSION_KEY, JSON.stringify(endedSession));
   location.replace(location.pathname);
 }
 
@@ -83,12 +84,23 @@ async function postRequest(path, authorization, body, signal) {
     keepalive: body === undefined,
   });
   if (response.status === UNAUTHORIZED && getSession()) {
-    eraseSession();
+    const { user } = getSession();
+    const draft = sessionStorage.getItem(DRAFT_KEY);
+    const advice = draft ? ` Log in as ${user} to get the editor's text back.` : "";
+    eraseSession({ warning: `Your login has ended.${advice}`, user, draft });
   }
   if (!response.ok) {
-    throw new QueryError((await response.json()).error, response.status);
+    throw await readError(response);
   }
   return response;
+}
+
+/** A proxy's error page is no `QueryError`, since the broker may have run the statement. */
+async function readError(response) {
+  const body = await response.json().catch(() => null);
+  return body?.error?.sqlstate
+    ? new QueryError(body.error, response.status)
+    : new Error(`The request to the broker failed with HTTP status ${response.status}`);
 }
 
 /** Returns the whole response body as a Blob. Aborting `signal` stops the statement. */
@@ -113,16 +125,16 @@ export async function runQuery(sql, options = {}) {
 }
 
 /** Reads system tables with a timeout, and without an entry in the statement history. */
-export function runMonitorQuery(sql) {
+export function runMonitorQuery(sql, timeoutMilliseconds = MONITOR_TIMEOUT_MILLISECONDS) {
   return runQuery(sql, {
     settings: { "skipline.log_system_queries": false },
-    signal: AbortSignal.timeout(MONITOR_TIMEOUT_MILLISECONDS),
+    signal: AbortSignal.timeout(timeoutMilliseconds),
   });
 }
 
 /** Returns each row as an object keyed by column name. */
-export async function queryObjects(sql) {
-  const { columns, rows } = await runMonitorQuery(sql);
+export async function queryObjects(sql, timeoutMilliseconds) {
+  const { columns, rows } = await runMonitorQuery(sql, timeoutMilliseconds);
   return rows.map((row) =>
     Object.fromEntries(columns.map(({ name }, index) => [name, row[index]])),
   );

@@ -1,5 +1,5 @@
 import { refreshActivity } from "./activity.js";
-import { getLogOutWarning, getSession, logIn, logOut } from "./api.js";
+import { DRAFT_KEY, getEndedSession, getSession, logIn, logOut } from "./api.js";
 import { refreshCluster, showUnknownHealth } from "./cluster.js";
 import { getElement, handleClick, handleSubmit } from "./elements.js";
 import { startQueryPage } from "./query.js";
@@ -13,6 +13,9 @@ const PAGES = new Map([
   ["activity", refreshActivity],
   ["cluster", refreshCluster],
 ]);
+
+/** Held only in this page's memory, until the next login. */
+let endedSession = getEndedSession();
 
 function getCurrentPage() {
   return PAGES.has(location.hash.slice(1)) ? location.hash.slice(1) : "query";
@@ -63,6 +66,10 @@ handleClick("log-out", logOut);
 handleSubmit("login", async () => {
   try {
     await logIn(getElement("user").value, getElement("password").value);
+    if (endedSession.draft && endedSession.user === getSession().user) {
+      sessionStorage.setItem(DRAFT_KEY, endedSession.draft);
+    }
+    endedSession = {};
     startConsole();
   } catch (error) {
     getElement("login-error").textContent = error.message;
@@ -74,7 +81,7 @@ eraseStoredHistories();
 if (getSession()) {
   startConsole();
 } else {
-  getElement("login-error").textContent = getLogOutWarning();
+  getElement("login-error").textContent = endedSession.warning ?? "";
   sessionStorage.clear();
   getElement("login").hidden = false;
 }

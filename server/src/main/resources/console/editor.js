@@ -1,7 +1,6 @@
+import { DRAFT_KEY } from "./api.js";
 import { getElement } from "./elements.js";
 import { storeText } from "./storage.js";
-
-const DRAFT_KEY = "skipline.draft";
 
 let editor;
 let errorMarker;
@@ -21,6 +20,9 @@ export function startEditor(listCompletions) {
     displayIndentGuides: false,
     showFoldWidgets: false,
     highlightActiveLine: false,
+    highlightGutterLine: false,
+    // Otherwise Ace adds closing parentheses and quotes.
+    behavioursEnabled: false,
     textInputAriaLabel: "SQL",
     enableKeyboardAccessibility: true,
     enableBasicAutocompletion: true,
@@ -36,7 +38,7 @@ export function startEditor(listCompletions) {
   ];
   // Only Tab accepts a completion. Returning false passes Enter on to the editor.
   const completer = ace.require("ace/autocomplete").Autocomplete.for(editor);
-  completer.keyboardHandler.bindKey("Return", () => {
+  completer.keyboardHandler.bindKey("Return|Shift-Return", () => {
     completer.detach();
     return false;
   });

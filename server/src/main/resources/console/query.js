@@ -15,13 +15,14 @@ import { getFirstTableName, listCompletions, loadSchema, showSchema } from "./sc
 
 const MAX_ROW_COUNT = 10_000;
 const PAGE_ROW_COUNT = 100;
+const SCHEMA_RETRY_MILLISECONDS = 3000;
 
 /** Tells spreadsheets that a file is in UTF-8. */
 const BYTE_ORDER_MARK = "\ufeff";
 
 /** Matches a statement that begins like a query, after parentheses and plain comments. */
 const QUERY_START =
-  /^(?:[\s(]|--[^\r\n]*[\r\n]|\/\*(?:(?!\/\*|\*\/).)*\*\/)*(?:select|with|table|values|show|explain)\b/is;
+  /^(?:[\s(]|--[^\r\n]*[\r\n]|\/\*(?:(?!\/\*|\*\/).)*\*\/)*(?:select|with|table|values|(?<report>show|explain))\b/is;
 
 const UNKNOWN_OUTCOME =
   "The statement may have committed. Check its effect before you run it again.";
@@ -31,6 +32,8 @@ let abortController = null;
 
 /** The shown result, the request that produced it, and the first row of the shown page. */
 let shown;
+
+let schemaRetryTimer;
 
 export async function startQueryPage() {
   startEditor(listCompletions);
@@ -70,8 +73,16 @@ function isReadOnly(sql) {
   return QUERY_START.test(sql) && !/\b(into|insert|delete)\b/i.test(sql);
 }
 
-function refreshSchema() {
-  return loadSchema().catch((error) => getElement("schema").replaceChildren(error.message));
+/** After a failure, keeps the last list and tries again. */
+async function refreshSchema() {
+  clearTimeout(schemaRetryTimer);
+  try {
+    await loadSchema();
+    getElement("schema-error").textContent = "";
+  } catch (error) {
+    getElement("schema-error").textContent = describeError(error);
+    schemaRetryTimer = setTimeout(refreshSchema, SCHEMA_RETRY_MILLISECONDS);
+  }
 }
 
 /** Runs one request at a time. `action` takes an abort signal and returns the summary. */
@@ -136,6 +147,8 @@ function submitQuery() {
 
 function showResult(result) {
   if (result.rows) {
+    // Only a query has a CSV form.
+    getElement("download").hidden = Boolean(QUERY_START.exec(shown.sql)?.groups.report);
     showRows(0);
     showChart(result);
   } else {

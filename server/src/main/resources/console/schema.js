@@ -2,17 +2,20 @@ import { queryObjects } from "./api.js";
 import { insertText } from "./editor.js";
 import { createButton, createElement, getElement } from "./elements.js";
 
+const SCHEMA_TIMEOUT_MILLISECONDS = 60_000;
+
 /** Each table's columns, by its name as it is written in SQL. */
 let columnsByTable = new Map();
 
 export async function loadSchema() {
-  const columns = await queryObjects(`
+  const sql = `
     SELECT CASE table_schema WHEN 'public' THEN '' ELSE quote_ident(table_schema) || '.' END
              || quote_ident(table_name) AS table_name,
            quote_ident(column_name) AS name, data_type AS type
     FROM information_schema.columns
     WHERE table_schema NOT IN ('pg_catalog', 'information_schema')
-    ORDER BY table_schema <> 'public', 1, ordinal_position`);
+    ORDER BY table_schema <> 'public', 1, ordinal_position`;
+  const columns = await queryObjects(sql, SCHEMA_TIMEOUT_MILLISECONDS);
   columnsByTable = Map.groupBy(columns, (column) => column.table_name);
   showSchema();
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.skipline.integration.CommandResult;
-import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.File;
 import java.io.IOException;
@@ -200,13 +199,112 @@ class ConsoleTest {
   }
 
   @Test
-  @ExpectedFailure("V45")
   void reportsTheStatusOfAProxyErrorPage() {
     browser.executeScript(
         "window.fetch = async () => new Response('<html>Bad Gateway</html>', { status: 502 })");
     runQuery("SELECT 1");
     await().atMost(TIMEOUT).until(() -> !findElement("#query-error").getText().isEmpty());
     assertThat(findElement("#query-error").getText()).contains("502");
+
+    runQuery("INSERT INTO numbers VALUES (1, 1)");
+    awaitText("#query-error", "may have committed");
+  }
+
+  @Test
+  void editorHoldsExactlyTheTypedText() {
+    setText("");
+    findElement("#sql textarea").sendKeys("(\n1\n), '\n'");
+    assertThat(browser.executeScript("return ace.edit('sql').getValue()"))
+        .isEqualTo("(\n1\n), '\n'");
+
+    String sql = "SELECT 1 FROM numbers AS ";
+    setText(sql);
+    findElement("#sql textarea").sendKeys("buck");
+    awaitText(".ace_autocomplete .ace_selected", "integer");
+    findElement("#sql textarea").sendKeys(Keys.chord(Keys.SHIFT, Keys.ENTER));
+    assertThat(browser.executeScript("return ace.edit('sql').getValue()"))
+        .isEqualTo(sql + "buck\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void draftOfAnEndedLoginReturnsOnlyToItsUser(boolean isSameUser) throws Exception {
+    String user = "drafter_" + isSameUser;
+    cluster.executeSql("CREATE USER %s PASSWORD 'first'".formatted(user));
+    findElement("#log-out").click();
+    submitLogin(user, "first");
+    awaitText("#user-name", user);
+    cluster.executeSql("ALTER USER %s PASSWORD 'second'".formatted(user));
+    // The first request after the change ends the login.
+    browser.executeScript(
+        "ace.edit('sql').setValue(arguments[0], 1); document.getElementById('run').click()",
+        "SELECT 'unsaved'");
+    awaitText("#login-error", "has ended");
+    assertThat(readStorage()).isEqualTo("[{},{}]");
+    if (isSameUser) {
+      submitLogin(user, "second");
+      awaitText("#sql", "unsaved");
+    } else {
+      submitLogin("admin", cluster.getLocalCluster().readPassword());
+      awaitText("#sql", "FROM numbers");
+    }
+  }
+
+  @Test
+  void tableListRecoversFromAFailedRequest() {
+    browser.executeScript(
+        """
+        const send = window.fetch;
+        window.fetch = (path, options) => {
+          if (!options.body.includes('information_schema')) return send(path, options);
+          window.fetch = send;
+          return Promise.reject(new DOMException('signal timed out', 'TimeoutError'));
+        }\
+        """);
+    runQuery("CREATE TABLE z_listed (id integer)");
+    awaitText("#schema", "z_listed");
+    runQuery("DROP TABLE z_listed");
+    awaitText("#summary", "DROP TABLE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EXPLAIN SELECT 1", "/* a */ SHOW TimeZone"})
+  void offersDownloadOnlyForAQuery(String sql) {
+    runQuery(sql);
+    awaitText("#page-range", "of");
+    assertThat(findElement("#download").isDisplayed()).isFalse();
+    runQuery("(SELECT 'explain' AS show)");
+    awaitText("#rows", "explain");
+    assertThat(findElement("#download").isDisplayed()).isTrue();
+  }
+
+  @Test
+  void textIsVisibleOnADarkPhoneScreen() {
+    browser.executeCdpCommand(
+        "Emulation.setEmulatedMedia",
+        Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", "dark"))));
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 340, "height", 700, "deviceScaleFactor", 1, "mobile", false));
+    try {
+      runQuery("SELECT count(*), 'a', 1.5 -- comment\nFROM numbers WHERE true AND id > 0");
+      awaitText("#summary", "1 row");
+      assertThat(
+              browser.executeScript(
+                  """
+                  const getBrightness = (color) => color.match(/[\\d.]+/g).slice(0, 3).reduce((sum, value) => sum + value / 3, 0);
+                  return [...document.querySelectorAll('#sql .ace_line span, #sql .ace_gutter-cell')].filter((element) => {
+                    const { color, backgroundColor } = getComputedStyle(element);
+                    return getBrightness(color) - getBrightness(backgroundColor) < 100;
+                  }).map((element) => element.className)\
+                  """))
+          .isEqualTo(List.of());
+      assertThat(browser.executeScript("return document.documentElement.scrollWidth <= innerWidth"))
+          .isEqualTo(true);
+    } finally {
+      browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+      browser.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("features", List.of()));
+    }
   }
 
   @Test
@@ -475,6 +573,13 @@ class ConsoleTest {
             return pixels.some((red, index) => index % 4 === 0 && pixels[index + 2] - red > 100 && pixels[index + 3] > 100)\
             """,
             fraction));
+  }
+
+  private static void submitLogin(String user, String password) {
+    awaitText("#login", "Log in");
+    findElement("#user").clear();
+    findElement("#user").sendKeys(user);
+    findElement("#password").sendKeys(password + Keys.ENTER);
   }
 
   private static String readToken() {
