@@ -293,3 +293,5 @@ These later rows replace earlier ones of the same ID.
 | V37 (limits) | partly fixed: [long statements filled the limits](bugs/V37-long-statements-fill-limits.md) | `ScanExecutorTest`, `TaskAdmissionTest`, `MemoryQueueTest`, `AdmissionTest` | none | Under sustained overload, some long statements are refused after 2 s that would have ended in time |
 | V37 (erasure), L4 | partly fixed: [a DELETE discarded learned parts](bugs/V37-L4-delete-discards-learned-parts.md) | `LearningTest.deletesAndErasuresKeepLearnedPartsCurrent`, `DeletionEditorTest` | none | A `DELETE` takes as long as the builds of its days' learned rollups |
 | N301 (reopened) | [fixed](bugs/N301-cost-reveals-hidden-rows.md) | AccessControlTest (seen failing) | the tester's passes | other tables of such a statement count in full |
+| V45 | [fixed](bugs/V45-console.md) | ConsoleTest (seen failing) | none | no automatic closing parentheses |
+| N415 | [fixed](bugs/N415-row-limit-reveals-masked-value.md) | AccessControlTest (seen failing) | see the file | the row limit ignores more views |

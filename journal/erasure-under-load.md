@@ -60,3 +60,29 @@ No traffic ran between the last 50 s of the statement and the first 150 s of the
 - **The cold start collapsed in the clients.** Long statements arrive at 170 a second, and waited up to 15 s, so they held all 2,200 connections. Of 50,870 failures, 23,388 found no idle connection.
 - **Learned data survived the erasure:** 107 index days and 1,365 rollup days before it, 67 and 1,278 just after its commit, and 87 and 1,561 after another 46 s.
 - **The purge did not yield enough.** Without traffic, it used 1.2 cores a node in rewrites, and about 0.7 more in transfers and tunnels, which the scheduler does not count.
+
+### Second pass: 02818008, the held-back templates
+
+This section was written again from a summary, since its first text and the runs' logs were lost. The summary has no phases or profile.
+
+| Run | Result | Target |
+|---|---|---|
+| 600 queries/s from nothing learned, 180 s | 39% of the short and 66% of the long queries failed, in a collapse of 150 s. 906d618a was not run cold at this rate. | Missed |
+| 600, after five minutes | 0 of 54,379 failed; p99 285 ms and 2.8 s | |
+| 1,800 | 8.2% failed. a798404 had 3.9% on other machines, so the new admission rules may have made it worse. | Missed |
+| An erasure at 600 | 1,088 of 331,038 short and 11,918 of 136,823 long queries failed. It was complete after 655 s, and a planted value went from 19 files to 0. | Missed, except for the traces |
+| The costliest 1% | 7.5 to 9 times the limit of their bytes | Missed: 4 |
+| 300 nodes | Not run. With round trips of 20 ms on one machine, the median dashboard query went from 73 to 44 ms. | Not measured |
+
+Afterwards 90 answers equalled full scans.
+
+## What stands in the way
+
+| Target | Obstacle | Measurement |
+|---|---|---|
+| An erasure | The statement computes every learned rollup of every day again, instead of its affected groups. | It took 263 s, against 14 s for a `DELETE` of 906d618a. |
+| | Its uncommitted rollups shrink the free disk, and with it the advisor's budget. This is inferred from the log and the code. | They took 22 GB a replica. The advisor dropped 25 projections, and no index day was left. |
+| | The purge's transfers are outside the scheduler's share. | 0.7 cores a node, in the first pass |
+| A cold start | Without learned data, 600 queries/s need more CPU than the nodes have, and waiting long statements hold the clients' connections. | 274 storage CPU ms an answer, of 200 available; 23,388 of 50,870 failures found no connection, in the first pass |
+| 1,800 queries/s | The blend's CPU per query | 120 cores afford 67 ms. The first pass used 144 to 163 at 600 queries/s, with builds. |
+| The costliest 1% | Distinct counts of numbers and per-key groupings gained little. | No gain, and 1.0 to 1.5 times |
