@@ -186,7 +186,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N311 | fixed; an added member that starts late belongs to K1 | MemberChangeSimulationTest (seen failing), RemovedMemberTest, RecoveryStepTest | none | up to 3 s at a start without a marker holder |
 | N312 | [open](bugs/N312-advisor-rebuilds-a-redundant-rollup.md) | none | none | |
 | N330 to N335 | [fixed](delete-check.md) before `DELETE` was released | DeleteTest, LiteralsTest, QueryLogTest, IndexSelectorTest (seen failing) | none | |
-| L4, L5 | open: [a large DELETE stalls reads](catalog-scale.md); [learned data on a shared disk](release-comparison.md) | none | none | |
+| L4 | open: [a large DELETE stalls reads](catalog-scale.md) | none | none | |
 | ExchangeTasksTest, CpuSchedulerTest (CI) | fixed: a slot's wait went uncounted if the slot was freed before the thread began to wait; a test assumed that a spinning task never lacks its core for a tick | the same | | |
 | N303 | [fixed](backups.md); a model found it in review | RepositoryRaceTest | none | |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
@@ -292,6 +292,8 @@ These later rows replace earlier ones of the same ID.
 | [read-only](bugs/read-only-default-changes-its-request.md) | fixed | RequestOutcomeTest.defaultAccessModeAppliesFromTheNextRequest | none | none |
 | V37 (limits) | partly fixed: [long statements filled the limits](bugs/V37-long-statements-fill-limits.md) | `ScanExecutorTest`, `TaskAdmissionTest`, `MemoryQueueTest`, `AdmissionTest` | none | Under sustained overload, some long statements are refused after 2 s that would have ended in time |
 | V37 (erasure), L4 | partly fixed: [a DELETE discarded learned parts](bugs/V37-L4-delete-discards-learned-parts.md) | `LearningTest.deletesAndErasuresKeepLearnedPartsCurrent`, `DeletionEditorTest` | none | A `DELETE` takes as long as the builds of its days' learned rollups |
+| V36 | [fixed](bugs/V36-full-disks.md) | FullDiskTest (seen failing), SqlExceptionTest | delete_on_full_disks_reports_retryable_error and statements_fill_disks_before_load pass | large statements fail up to 2 GiB earlier |
+| L5 | [fixed](bugs/L5-learned-data-on-shared-disk.md) | FullDiskTest (seen failing) | none | a local cluster learns less on a small disk |
 | N301 (reopened) | [fixed](bugs/N301-cost-reveals-hidden-rows.md) | AccessControlTest (seen failing) | the tester's passes | other tables of such a statement count in full |
 | V45 | [fixed](bugs/V45-console.md) | ConsoleTest (seen failing) | none | no automatic closing parentheses |
 | N415 | [fixed](bugs/N415-row-limit-reveals-masked-value.md) | AccessControlTest (seen failing) | see the file | the row limit ignores more views |

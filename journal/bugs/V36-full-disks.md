@@ -1,0 +1,25 @@
+# V36: full disks looked retryable, and statements took the space of loads
+
+**Found by** a model, as a tester: on full disks `DELETE` failed with `58000`. On the half slice, a `CREATE TABLE AS` of 320M rows
+filled disks with 7 GB free, and failed with `58000` and a Java exception's text.
+
+**Causes.**
+
+- ENOSPC was an `IOException` like any other, so it became `58030`, and then `58000` as the failure of a node.
+- `WriteJob` reported `53100` only if all its recorded failures were of that kind. Nodes that the catalog knew to be full had no record, and a refresh cleared the rest.
+- Only uploads and stored files checked the free space, and only down to 16 MiB. Runs, segments and spills did not.
+- `CREATE TABLE AS` started its sort over after such a failure, and kept the runs of the earlier attempts (by reading).
+
+**Fix.** `SqlException` recognizes ENOSPC and EDQUOT. A write reports `53100` if more space alone would let it succeed. `LoadReserve` stops
+spills and every write but `COPY` before the last 2 GiB (1% to 5% of the disk), unless they need at most a sixteenth of the free space:
+otherwise a disk that loads have filled would refuse the `DELETE` that frees it. A task that finds a disk full moves to another node.
+
+**Tests.** `FullDiskTest.statementsReportFullDisks` and `largeWritesLeaveTheReserveToLoads` (both seen failing), and `SqlExceptionTest`.
+`delete_on_full_disks_reports_retryable_error` passes. So does the new case `statements_fill_disks_before_load`: on 400 MiB of tmpfs, two
+`CREATE TABLE AS`, a sort and a grouping fail with `53100` while no concurrent load fails.
+
+**Cost.** One `statvfs` per spilled block, run and task; its time was not measured. A large statement fails up to 2 GiB earlier. A query that exceeds
+a storage node's spill quota is tried on other nodes before it fails. `write.renew` has a new hint.
+
+**Limits.** Java gives ENOSPC only as text, which a locale with translated C library messages hides; the reserve does not depend on it.
+A replica that another node sends is not checked against the reserve, but each node also builds, and stops the write there.
