@@ -72,7 +72,8 @@ public final class InputSplitter {
                 "%s: invalid byte sequence for the file's encoding",
                 options.fileName());
           } catch (IOException failure) {
-            throw SqlException.fromIoFailure(options.fileName() + ": cannot read the input", failure);
+            throw SqlException.fromIoFailure(
+                options.fileName() + ": cannot read the input", failure);
           }
           return null;
         });

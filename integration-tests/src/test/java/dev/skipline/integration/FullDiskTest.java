@@ -67,7 +67,8 @@ class FullDiskTest {
     cluster.executeSql("CREATE TABLE hourly (id integer, kind integer, token text)");
     try (var _ = diskFaults.setFreeSpace(NEARLY_FULL_BYTES)) {
       assertDiskFull("CREATE TABLE refused AS SELECT * FROM calls");
-      assertDiskFull("CREATE TABLE refused AS SELECT md5(n::text) FROM generate_series(1, 1000000) AS n");
+      assertDiskFull(
+          "CREATE TABLE refused AS SELECT md5(n::text) FROM generate_series(1, 1000000) AS n");
       assertDiskFull("CREATE INDEX refused ON calls (token)");
 
       assertThat(cluster.copyCsv("hourly", generateRows())).isEqualTo(ROW_COUNT);
@@ -115,7 +116,8 @@ class FullDiskTest {
   }
 
   private static String generateRows() {
-    return StorageFaults.generateCsv(ROW_COUNT, row -> row + "," + row % 7 + "," + UUID.randomUUID());
+    return StorageFaults.generateCsv(
+        ROW_COUNT, row -> row + "," + row % 7 + "," + UUID.randomUUID());
   }
 
   private static void assertDiskFull(String sql) throws Exception {
@@ -131,7 +133,8 @@ class FullDiskTest {
 
   private static void waitUntilNodesAre(String state) throws Exception {
     cluster.waitUntilResult(
-        "SELECT count(*) FROM system.nodes WHERE role = 'storage' AND state = '" + state + "'", "3");
+        "SELECT count(*) FROM system.nodes WHERE role = 'storage' AND state = '" + state + "'",
+        "3");
   }
 
   private static void waitUntil(Callable<Boolean> condition) {

@@ -1,6 +1,5 @@
 package dev.skipline.integration;
 
-import static dev.skipline.integration.KnownIssues.findSqlState;
 import static dev.skipline.integration.KnownIssues.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;

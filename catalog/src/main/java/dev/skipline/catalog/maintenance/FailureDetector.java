@@ -1,8 +1,8 @@
 package dev.skipline.catalog.maintenance;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Comparators;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.CatalogProtocol.Heartbeat;
 import dev.skipline.catalog.NodeMetrics;
@@ -133,9 +133,7 @@ public final class FailureDetector {
         long usableBytes =
             Math.clamp(metrics.usableBytes() - MIN_USABLE_BYTES, 0, MAX_USABLE_BYTES)
                 / Math.max(1, nodeCount);
-        long capacityBytes =
-            Math.max(
-                1, state.getNodeFiles(node.id()).storedBytes() + usableBytes);
+        long capacityBytes = Math.max(1, state.getNodeFiles(node.id()).storedBytes() + usableBytes);
         if (Math.abs(capacityBytes - node.capacityBytes())
             > usableBytes / 4 + capacityBytes / 100 + MIN_CAPACITY_CHANGE_BYTES) {
           changes.put(node.id(), capacityBytes);

@@ -1,8 +1,8 @@
 package dev.skipline.core.error;
 
-import com.google.common.base.Throwables;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.FormatMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;

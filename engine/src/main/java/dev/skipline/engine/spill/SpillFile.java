@@ -50,10 +50,12 @@ public final class SpillFile implements AutoCloseable {
         new Block(reserveBytes(heap.remaining()), heap.remaining(), computeChecksum(heap));
     int start = heap.arrayOffset() + heap.position();
     try {
-      accessFile(block.offset, target -> {
-        space.checkDiskSpace();
-        target.write(heap.array(), start, block.length);
-      });
+      accessFile(
+          block.offset,
+          target -> {
+            space.checkDiskSpace();
+            target.write(heap.array(), start, block.length);
+          });
     } catch (IOException failure) {
       throw SqlException.fromIoFailure("cannot write a spill file", failure);
     }

@@ -1,11 +1,11 @@
 package dev.skipline.engine.spill;
 
-import dev.skipline.storage.io.LoadReserve;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.CancelableIo;
 import dev.skipline.core.task.SharedThreadPool;
+import dev.skipline.storage.io.LoadReserve;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

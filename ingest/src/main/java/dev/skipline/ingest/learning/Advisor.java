@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.IdentifyingConstants;
 import dev.skipline.core.schema.LearnedProjection;

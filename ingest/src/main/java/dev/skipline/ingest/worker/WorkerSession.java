@@ -1,13 +1,12 @@
 package dev.skipline.ingest.worker;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.skipline.storage.io.LoadReserve;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.storage.io.LoadReserve;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -19,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

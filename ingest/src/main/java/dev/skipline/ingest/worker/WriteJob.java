@@ -1,6 +1,5 @@
 package dev.skipline.ingest.worker;
 
-import dev.skipline.catalog.state.NodeHealth;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -15,6 +14,7 @@ import dev.skipline.catalog.placement.BucketPlacement;
 import dev.skipline.catalog.placement.Placement;
 import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.NodeHealth;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -279,7 +279,8 @@ public final class WriteJob implements AutoCloseable {
 
   /**
    * Returns the result of {@code call}. Cancels it and throws CLUSTER_UNAVAILABLE as soon as one of
-   * its {@code dependencies} has stalled; that node is then excluded, as is a sole dependency whose disk is full.
+   * its {@code dependencies} has stalled; that node is then excluded, as is a sole dependency whose
+   * disk is full.
    */
   <R> R awaitCall(CompletableFuture<R> call, Collection<NodeAddress> dependencies) {
     try {
@@ -495,8 +496,7 @@ public final class WriteJob implements AutoCloseable {
     NodeView view = nodes;
     long usableCount =
         view.writable.stream().filter(node -> !failures.containsKey(node.id())).count();
-    long fullCount =
-        view.input.nodes().stream().filter(usage -> hasFullDisk(usage.node())).count();
+    long fullCount = view.input.nodes().stream().filter(usage -> hasFullDisk(usage.node())).count();
     int replicaCount = view.input.replicaCount();
     return createNodeError(
         reason, usableCount < replicaCount && usableCount + fullCount >= replicaCount);
