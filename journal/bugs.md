@@ -297,3 +297,7 @@ These later rows replace earlier ones of the same ID.
 | N301 (reopened) | [fixed](bugs/N301-cost-reveals-hidden-rows.md) | AccessControlTest (seen failing) | the tester's passes | other tables of such a statement count in full |
 | V45 | [fixed](bugs/V45-console.md) | ConsoleTest (seen failing) | none | no automatic closing parentheses |
 | N415 | [fixed](bugs/N415-row-limit-reveals-masked-value.md) | AccessControlTest (seen failing) | see the file | the row limit ignores more views |
+| V31 (invariants, background commits) | [fixed](bugs/V31-lone-transaction-conflicts.md) from feature level 6 | CatalogStateTest, ConflictTest | none | Retention waits for a transaction that has reserved a load of an expired day |
+| N406 | [fixed](bugs/N406-node-restart-fails-waiting-shard.md) | KnownFaultTest | not rerun | |
+| N413 | [fixed](bugs/N413-shard-of-removed-load-waits.md) | LoadOutcomeTest | not rerun | The refusal takes 20 s |
+| V3 (shards) | [fixed](bugs/V3-rename-splits-load.md) unless a shard's write begins between the lookup and the swap | NameResolutionTest (seen failing) | none | Up to three more small calls per waiting shard |

@@ -15,8 +15,9 @@ a table's OID derives from its name.
 **Tests.** `NameResolutionTest.loadKeepsItsTableAndColumns`, `otherUseOfALoadsNameFailsAfterASwap`, `shardsCommitAfterColumnsHaveChanged` and `loadClientKeepsItsTableAcrossFilesAndAttempts`. The cases are
 `rename_splits_load_across_tables`, `load_split_by_table_rename`, `multi_file_load_fails_on_table_rename` and `sharded_load_fails_on_column_rename`.
 
-**Open.** A shard that starts after a swap loads the new table, and does not meet the earlier shards. All wait for their 30 minutes, and fail without rows. Shards of different tables may share a load ID,
-so the key of their meeting needs the table. `shardsOnBothSidesOfASwapFailAtOnce` is expected to fail.
+**Shards.** A shard that started after a swap loaded the new table, and never met the earlier shards, so all waited for 30 minutes. Shards of different tables may share a load ID, so the key of their meeting needs the table.
+A shard that has waited a second now also joins a meeting under the table's name. If that one is complete and has two tables, all fail with `40001`. The `load` command does not repeat it, since it would keep its table.
+`shardsOnBothSidesOfASwapFailAtOnce` was the expected failure. A command that resolved the table before the swap, but began its write after it, has another name and is not detected.
 
 **Cost.** One more query on each connection that opens before the first has the ID. Before `finalize-upgrade`, each connection resolves the name itself.
 
