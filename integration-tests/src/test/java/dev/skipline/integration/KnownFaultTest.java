@@ -136,7 +136,7 @@ class KnownFaultTest {
     try (var executor = Executors.newSingleThreadExecutor();
         Connection first = cluster.connect();
         Connection second = cluster.connect()) {
-      String beginning = "BEGIN; SET skipline.load_id = 'waiting'; SET statement_timeout = '5min'";
+      String beginning = "BEGIN; SET skipline.load_id = 'waiting'; SET statement_timeout = '3min'";
       TestCluster.executeSql(first, beginning);
       KnownIssues.copyText(first, "COPY waiting FROM STDIN (SHARD '0/2')", "1\n");
       var firstCommit =
@@ -152,7 +152,9 @@ class KnownFaultTest {
       waitUntilNodeCount("state = 'up'", 3);
       TestCluster.executeSql(second, beginning);
       KnownIssues.copyText(second, "COPY waiting FROM STDIN (SHARD '1/2')", "2\n");
-      Shards.commitShard(second, "waiting");
+      if (!firstCommit.isDone()) {
+        Shards.commitShard(second, "waiting");
+      }
       firstCommit.get();
     }
     assertThat(cluster.queryRows("TABLE waiting")).containsExactlyInAnyOrder("1", "2");

@@ -68,7 +68,7 @@ final class GatherCalls implements AutoCloseable {
   void startCalls(CatalogState state) {
     long dueCount = 1 + (System.nanoTime() - startNanos) / HEDGE_DELAY.toNanos();
     List<NodeAddress> nodes = rankNodes(state, request.key()).stream().limit(dueCount).toList();
-    if (nodes.isEmpty()) {
+    if (nodes.isEmpty() && calledNodes.isEmpty()) {
       throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "no storage node accepts files");
     }
     for (NodeAddress node : nodes) {
