@@ -22,7 +22,6 @@ import dev.skipline.storage.part.Table;
 import java.io.ByteArrayInputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,7 +29,6 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.json.JsonMapper;
@@ -140,67 +138,6 @@ class KnownIssueTest {
             cluster.queryRows(
                 "SELECT overwritten_row_count FROM system.loads WHERE table_name = 'readings' AND load_id = 'first'"))
         .containsExactly("1");
-  }
-
-  @Test
-  @ExpectedFailure("V42")
-  void numericLiteralDoesNotLimitThePrecisionOfItsColumn() throws Exception {
-    cluster.executeSql("CREATE TABLE fees AS SELECT 0.5 AS amount");
-    assertNotRefused("INSERT INTO fees VALUES (12.5)", "22003");
-  }
-
-  @Test
-  @ExpectedFailure("V42")
-  void insertAssignsTimestampToTimeColumn() throws Exception {
-    cluster.executeSql("CREATE TABLE alarms (alarm_time time)");
-    assertNotRefused("INSERT INTO alarms SELECT timestamp '2027-01-01 06:30'", "42804");
-  }
-
-  @Test
-  @ExpectedFailure("V42")
-  void arrayCastGivesItsTypeToTheItems() throws Exception {
-    assertNotRefused("SELECT ARRAY[3, '0.25']::numeric[]", "22P02");
-  }
-
-  @Test
-  @ExpectedFailure("V42")
-  void columnMayBeQualifiedWithItsDatabase() throws Exception {
-    cluster.executeSql("CREATE TABLE qualified (id integer)");
-    assertNotRefused("SELECT skipline.public.qualified.id FROM qualified", "42P01");
-  }
-
-  @Test
-  @ExpectedFailure("V43")
-  void pgDumpWritesTheCustomFormat(@TempDir Path directory) throws Exception {
-    CommandResult dump =
-        CommandResult.run(
-            "pg_dump",
-            "--format=custom",
-            "--schema-only",
-            "--file=" + directory.resolve("dump"),
-            cluster.getUrl());
-    assertThat(dump.exitStatus()).as(dump.errors()).isZero();
-  }
-
-  @Test
-  @ExpectedFailure("V43")
-  void definitionOfViewOnTwoTablesWithOneNameIsValidAfterRename() throws Exception {
-    cluster.executeSql(
-        """
-        CREATE SCHEMA north; CREATE TABLE north.sites (height integer);
-        CREATE SCHEMA south; CREATE TABLE south.sites (width integer);
-        CREATE VIEW site_pairs AS SELECT height, width FROM north.sites, south.sites
-        WHERE north.sites.height = south.sites.width
-        """);
-    cluster.executeSql("ALTER TABLE north.sites RENAME COLUMN height TO altitude");
-    assertNotRefused(
-        cluster.queryRows("SELECT pg_get_viewdef('site_pairs'::regclass)").getFirst(), "42712");
-  }
-
-  @Test
-  @ExpectedFailure("V46")
-  void userNeedsNoPassword() throws Exception {
-    assertNotRefused("CREATE USER without_password", "42601");
   }
 
   @Test

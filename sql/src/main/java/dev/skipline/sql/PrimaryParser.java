@@ -136,7 +136,10 @@ final class PrimaryParser {
   private Node parseName() {
     String qualifier = null;
     String name = tokens.readIdentifier();
-    while (tokens.accept(".")) {
+    for (int depth = 1; tokens.accept("."); depth++) {
+      if (depth == 3 && qualifier != null && qualifier.startsWith(RelationName.DATABASE + ".")) {
+        qualifier = qualifier.substring(RelationName.DATABASE.length() + 1);
+      }
       qualifier = qualifier == null ? name : qualifier + "." + name;
       SqlLimits.checkCount(
           qualifier.length(), 2 * SqlLimits.MAX_IDENTIFIER_LENGTH + 1, "characters in a qualifier");

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.type.TextTruncation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -227,7 +228,8 @@ final class TokenStream {
     return SqlException.of(
         SqlState.SYNTAX_ERROR,
         "syntax error at or near \"%s\" at character %d",
-        Ascii.truncate(sql.substring(token.start(), token.end()), MAX_EXCERPT_LENGTH, "..."),
+        TextTruncation.truncateText(
+            sql.substring(token.start(), token.end()), MAX_EXCERPT_LENGTH, "..."),
         token.start() + 1);
   }
 }

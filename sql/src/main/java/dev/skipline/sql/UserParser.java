@@ -26,9 +26,6 @@ final class UserParser {
     List<AccessStatement.GrantRoles> memberships = new ArrayList<>();
     SqlStatement.UserOptions options =
         parseUserOptions(isUser, () -> acceptMembership(RoleName.of(name), memberships));
-    if (isUser && options.password() == null) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "PASSWORD 'text' is required");
-    }
     return new SqlStatement.CreateUser(name, options, memberships);
   }
 

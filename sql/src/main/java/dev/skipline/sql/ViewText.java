@@ -1,7 +1,5 @@
 package dev.skipline.sql;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
@@ -42,16 +40,16 @@ public record ViewText(String text, Query query, List<Reference> references) {
   }
 
   /**
-   * Returns the text with some references replaced.
+   * Returns the text with some references replaced. The qualifiers of their columns follow.
    *
    * @param replacements by {@link Reference#start}
-   * @param aliasedNames the relations that have gained an alias, so that no schema may qualify
-   *     their columns
+   * @param schemaNames by {@link Reference#start}, the schema in which a name was resolved
    */
   public String replaceReferences(
-      Map<Integer, Replacement> replacements, Set<RelationName> aliasedNames) {
+      Map<Integer, Replacement> replacements, Map<Integer, String> schemaNames) {
     Map<Integer, Reference> referencesByStart = Maps.uniqueIndex(references, Reference::start);
     List<Token> tokens = Lexer.readTokens(text);
+    QualifierResolver qualifiers = new QualifierResolver(tokens, references, schemaNames);
     StringBuilder result = new StringBuilder();
     int copiedEnd = 0;
     for (int index = 0; index < tokens.size(); index++) {
@@ -59,22 +57,47 @@ public record ViewText(String text, Query query, List<Reference> references) {
       if (start < copiedEnd) {
         continue;
       }
-      Replacement replacement = replacements.get(start);
-      if (replacement != null) {
-        Reference reference = requireNonNull(referencesByStart.get(start));
-        result.append(text, copiedEnd, start);
-        result
-            .append(separateWord(start - 1))
-            .append(reference.isTableCommand ? "SELECT * FROM " : "");
-        result.append(formatReplacement(replacement));
+      Reference reference = referencesByStart.get(start);
+      if (reference != null) {
+        Replacement replacement = replacements.get(start);
+        result.append(text, copiedEnd, replacement == null ? reference.end : start);
         copiedEnd = reference.end;
-        result.append(separateWord(copiedEnd));
-      } else if (qualifiesColumn(tokens.subList(index, tokens.size()), aliasedNames)) {
-        result.append(text, copiedEnd, start);
-        copiedEnd = tokens.get(index + 2).start();
+        if (replacement != null) {
+          result
+              .append(separateWord(start - 1))
+              .append(reference.isTableCommand ? "SELECT * FROM " : "")
+              .append(formatReplacement(replacement))
+              .append(separateWord(copiedEnd));
+        }
+      } else if (qualifiers.findQualifier(index) instanceof QualifierResolver.Qualifier qualifier
+          && replacements.get(qualifier.reference().start)
+              instanceof Replacement(_, String alias, _)
+          && alias != null) {
+        result
+            .append(text, copiedEnd, start)
+            .append(separateWord(start - 1))
+            .append(Identifiers.quoteIdentifier(alias));
+        copiedEnd = qualifier.end();
       }
     }
     return result.append(text, copiedEnd, text.length()).toString();
+  }
+
+  /**
+   * Returns {@code text}, a query on one table, with {@code columnNames} for each {@code *} of its
+   * select list.
+   */
+  public static String expandStars(String text, List<String> columnNames) {
+    List<Token> tokens = Lexer.readTokens(text);
+    StringBuilder result = new StringBuilder(text);
+    for (int index = tokens.size() - 2; index > 0; index--) {
+      Token token = tokens.get(index);
+      if (token.getSymbol().equals("*")
+          && Set.of(",", "from").contains(tokens.get(index + 1).getSymbol())) {
+        result.replace(token.start(), token.end(), " " + formatNames(columnNames) + " ");
+      }
+    }
+    return result.toString();
   }
 
   /** A quoted name needs no space beside a keyword, but its replacement may. */
@@ -97,14 +120,7 @@ public record ViewText(String text, Query query, List<Reference> references) {
             : " (" + formatNames(replacement.columnAliases) + ")");
   }
 
-  private static boolean qualifiesColumn(List<Token> tokens, Set<RelationName> relationNames) {
-    return tokens.size() > 3
-        && tokens.get(1).getSymbol().equals(".")
-        && tokens.get(3).getSymbol().equals(".")
-        && relationNames.contains(new RelationName(tokens.get(0).text(), tokens.get(2).text()));
-  }
-
-  private static boolean isIdentifier(Token token) {
+  static boolean isIdentifier(Token token) {
     return token.kind() == Token.Kind.WORD || token.kind() == Token.Kind.QUOTED_IDENTIFIER;
   }
 }

@@ -7,6 +7,10 @@ import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.broker.transaction.Transaction;
+import dev.skipline.core.access.ObjectPrivilege;
+import dev.skipline.core.access.Permission;
+import dev.skipline.core.access.Rights;
+import dev.skipline.core.access.Securable;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -37,9 +41,15 @@ public final class CopyFromResult implements StatementResult.CopyIn {
       Transaction transaction) {
     this.statement = statement;
     options = new HashMap<>(copy.options());
-    table = processor.getLoadTarget(copy.table(), copy.columnNames(), removeTableId(options));
+    Long tableId = removeTableId(options);
+    table = processor.getLoadTarget(copy.table(), copy.columnNames(), tableId);
     transaction.checkLoadable(table);
-    columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
+    boolean hasRows = !InputOptions.removeBoolean(new HashMap<>(options), "await_shards");
+    // The load command, which sends these options, has no column list.
+    columns =
+        copy.columnNames().isEmpty() && (tableId != null || !hasRows)
+            ? listGrantedColumns(table, statement.getRights())
+            : TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
     InsertExecutor.authorizeLoad(
         table,
         columns.isEmpty() ? table.columns() : columns,
@@ -48,13 +58,27 @@ public final class CopyFromResult implements StatementResult.CopyIn {
     processor.addLoadTarget(copy.table(), table);
     statement.releaseSnapshot();
     options.putIfAbsent("timezone", statement.getSettings().getTimeZone().getId());
-    boolean hasRows = !InputOptions.removeBoolean(new HashMap<>(options), "await_shards");
+
     load =
         transaction.joinLoad(
             table,
             columns.isEmpty() && hasRows ? table.columns() : columns,
             statement.getSettings());
     load.prepareInput(options, statement.getContext());
+  }
+
+  /** Returns the columns that the role may fill; empty if it may fill all or none. */
+  private static List<Column> listGrantedColumns(TableSchema table, Rights rights) {
+    Securable object = Securable.ofTable(table);
+    if (rights.hasPrivilege(object, ObjectPrivilege.INSERT)) {
+      return List.of();
+    }
+    List<Column> granted =
+        table.columns().stream()
+            .filter(column ->
+                rights.hasPermission(object, new Permission(ObjectPrivilege.INSERT, column.id())))
+            .toList();
+    return granted.size() == table.columns().size() ? List.of() : granted;
   }
 
   private static @Nullable Long removeTableId(Map<String, String> options) {

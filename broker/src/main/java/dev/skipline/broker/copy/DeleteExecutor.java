@@ -28,14 +28,13 @@ import dev.skipline.planner.binder.Parameters;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.RowSelector;
-import dev.skipline.sql.ColumnNames;
 import dev.skipline.sql.FromItem;
 import dev.skipline.sql.Node;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.QueryBody;
 import dev.skipline.sql.SqlStatement;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Storage nodes evaluate the conjuncts of WHERE that depend on a row alone. If there are others,
  * an ordinary query finds the matching rows, and their values in the columns that those conjuncts
- * name become the keys of a {@link RowSelector}.
+ * read become the keys of a {@link RowSelector}.
  */
 public final class DeleteExecutor {
   private final SqlStatement.Delete delete;
@@ -97,7 +96,8 @@ public final class DeleteExecutor {
     return pass -> AssignmentBinder.bindRows(query, keyColumns, true, pass);
   }
 
-  private static Query createQuery(List<Node> values, FromItem from, @Nullable Node where) {
+  private static Query createQuery(
+      List<Node> values, @Nullable FromItem from, @Nullable Node where) {
     List<QueryBody.SelectItem> items =
         values.stream().map(value -> new QueryBody.SelectItem(value, null)).toList();
     return new Query(
@@ -135,25 +135,23 @@ public final class DeleteExecutor {
       List<Constant> parameters, QueryContext context, Transaction transaction) {
     boolean retainsRows = !delete.purges();
     List<Expression> rowConditions = new ArrayList<>();
-    Set<String> keyNames = new HashSet<>();
-    boolean needsKeys = delete.using() != null;
+    List<Node> keyConditions = new ArrayList<>();
     for (Node conjunct : splitConjuncts(delete.where())) {
-      ColumnNames names = ColumnNames.collectNames(conjunct);
-      BindContext pass = new BindContext(processor, Parameters.ofValues(parameters));
-      Expression condition = bindRowCondition(conjunct, pass);
-      if (condition != null && !names.hasSubquery()) {
+      Expression condition =
+          bindRowCondition(conjunct, new BindContext(processor, Parameters.ofValues(parameters)));
+      if (condition != null) {
         rowConditions.add(condition);
       } else {
-        needsKeys = true;
-        keyNames.addAll(pass.hasVolatileCall() ? Set.of(ColumnNames.ALL) : names.getNames());
+        keyConditions.add(conjunct);
       }
     }
     Expression predicate = Expressions.combineConjuncts(rowConditions);
+    boolean needsKeys = delete.using() != null || !keyConditions.isEmpty();
     List<Column> keyColumns =
-        table.columns().stream()
-            .filter(
-                column -> keyNames.contains(column.name()) || keyNames.contains(ColumnNames.ALL))
-            .toList();
+        needsKeys
+            ? listKeyColumns(
+                keyConditions, new BindContext(processor, Parameters.ofValues(parameters)))
+            : List.of();
     try (MatchedKeys keys = new MatchedKeys(keyColumns, context.getMemory())) {
       RowDeletion deletion;
       if (needsKeys) {
@@ -174,6 +172,18 @@ public final class DeleteExecutor {
       }
       return transaction.stageDeletion(table, deletion, context);
     }
+  }
+
+  /** Returns the columns whose values decide whether a row satisfies {@code conditions}. */
+  private List<Column> listKeyColumns(List<Node> conditions, BindContext pass) {
+    List<Node> operands = new ArrayList<>(conditions);
+    operands.addAll(Collections.nCopies(2, new Node.Literal(Expression.TRUE)));
+    Query query =
+        createQuery(List.of(Node.NULL), delete.using(), new Node.Operation("and", operands));
+    Set<String> names = AssignmentBinder.collectOuterColumnNames(target, query, pass);
+    return table.columns().stream()
+        .filter(column -> pass.hasVolatileCall() || names.contains(column.name()))
+        .toList();
   }
 
   /** An erasure without a matching row still covers the rows that were removed earlier. */

@@ -2,6 +2,7 @@ package dev.skipline.broker.copy;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.WideDecimals;
@@ -38,11 +39,14 @@ final class ResultColumns {
     NumericScales scales = new NumericScales(query.plan());
     for (Column output : outputs) {
       String name = columns.size() < names.size() ? names.get(columns.size()) : output.name();
-      DataType type =
-          output.type().equals(DataType.NUMERIC)
-              ? chooseNumericType(scales.computeScale(query.plan().outputs().get(columns.size())))
-              : output.type();
-      Integer digitCount = fractionDigits.findDigits(query.plan().outputs().get(columns.size()));
+      Expression value = query.plan().outputs().get(columns.size());
+      DataType type = output.type();
+      Integer digitCount = type.precision() > 0 ? null : fractionDigits.findDigits(value);
+      if (type.equals(DataType.NUMERIC)) {
+        type = chooseNumericType(scales.computeScale(value));
+      } else if (type.precision() > 0 && !fractionDigits.hasDeclaredPrecision(value, type)) {
+        type = removePrecision(type);
+      }
       columns.add(new Column(columns.size() + 1, name, type, digitCount, null));
     }
     return columns;
@@ -53,5 +57,13 @@ final class ResultColumns {
     return scale > DataType.MAX_DECIMAL_PRECISION
         ? DataType.NUMERIC
         : DataType.ofWideDecimal(WideDecimals.MAX_PRECISION, scale);
+  }
+
+  /** An inferred precision bounds the query's values, but not those of later rows. */
+  private static DataType removePrecision(DataType type) {
+    if (type.kind().isNumeric()) {
+      return DataType.ofWideDecimal(WideDecimals.MAX_PRECISION, type.scale());
+    }
+    return type.hasBlankPadding() ? type : DataType.UNLIMITED_VARCHAR;
   }
 }

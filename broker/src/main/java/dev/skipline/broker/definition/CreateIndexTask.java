@@ -1,12 +1,12 @@
 package dev.skipline.broker.definition;
 
-import com.google.common.base.Ascii;
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.core.access.Requirement;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.TextTruncation;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.sql.Identifiers;
 import dev.skipline.sql.RelationName;
@@ -59,7 +59,8 @@ record CreateIndexTask(SqlStatement.CreateIndex statement) implements Definition
 
   private String chooseIndexName(RelationName table, QueryProcessor processor) {
     String stem = table.name() + "_" + String.join("_", statement.keyColumns());
-    String prefix = Ascii.truncate(stem, SqlLimits.MAX_IDENTIFIER_LENGTH / 2, "") + "_idx";
+    String prefix =
+        TextTruncation.truncateText(stem, SqlLimits.MAX_IDENTIFIER_LENGTH / 2, "") + "_idx";
     String name = prefix;
     for (int suffix = 1;
         processor.getCatalog().findRelation(table.withName(name)) != null;

@@ -217,7 +217,8 @@ public final class PgCatalogTables {
             datname name, datdba oid, datacl text[],
             oid oid = 5, encoding int = 6, datlocprovider text = c,
             datistemplate bool = f, datallowconn bool = t, datconnlimit int = -1,
-            dattablespace oid = 1663, datcollate text = C, datctype text = C, daticulocale text
+            dattablespace oid = 1663, datcollate text = C, datctype text = C, daticulocale text,
+            datcollversion text, datfrozenxid oid = 0, datminmxid oid = 0
             """,
             catalog ->
                 Stream.of(

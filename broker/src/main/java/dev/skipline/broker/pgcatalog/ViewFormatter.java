@@ -16,7 +16,7 @@ import dev.skipline.sql.SqlParser;
 import dev.skipline.sql.ViewText;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ViewFormatter {
   private final CatalogObjects catalog;
   private final Map<Integer, ViewText.Replacement> replacements = new HashMap<>();
-  private final Set<RelationName> aliasedNames = new HashSet<>();
+
+  /** By the start of a reference, the alias that tells it from another relation of its name. */
+  private final Map<Integer, String> distinctAliases = new HashMap<>();
 
   /** It formats one relation. */
   ViewFormatter(CatalogObjects catalog) {
@@ -49,18 +51,25 @@ final class ViewFormatter {
     Set<String> identifiers = text.collectIdentifiers();
     Map<Integer, ViewText.Reference> references =
         Maps.uniqueIndex(text.references(), ViewText.Reference::start);
+    Map<Integer, String> schemaNames = new HashMap<>();
+    view.sources().forEach(source -> schemaNames.put(source.offset(), source.schemaName()));
     for (View.Source source : view.sources()) {
       ViewText.Reference reference = requireNonNull(references.get(source.offset()));
+      if (text.references().stream()
+          .anyMatch(other ->
+              reference.name().name().equals(requireNonNullElse(other.alias(), other.name().name()))
+                  && !source.schemaName().equals(schemaNames.get(other.start())))) {
+        distinctAliases.put(reference.start(), chooseAlias(identifiers));
+      }
       CatalogRelation relation = catalog.getSource(source);
       RelationName originalName = new RelationName(source.schemaName(), reference.name().name());
       if (needsSubquery(source, relation, identifiers)) {
-        addAlias(
-            reference, originalName, formatSubquery(source, relation), reference.columnAliases());
+        addAlias(reference, formatSubquery(source, relation), reference.columnAliases());
       } else {
         replaceName(reference, originalName, relation, reference.columnAliases());
       }
     }
-    String query = text.replaceReferences(replacements, aliasedNames);
+    String query = text.replaceReferences(replacements, schemaNames);
     return view.renamesColumns()
         ? "SELECT * FROM (%s) AS %s (%s)"
             .formatted(
@@ -68,6 +77,15 @@ final class ViewFormatter {
                 Identifiers.quoteIdentifier(name),
                 ViewText.formatNames(Lists.transform(view.columns(), Column::name)))
         : query;
+  }
+
+  private String chooseAlias(Set<String> identifiers) {
+    for (int number = 1; ; number++) {
+      String alias = "source_" + number;
+      if (!identifiers.contains(alias) && !distinctAliases.containsValue(alias)) {
+        return alias;
+      }
+    }
   }
 
   /** Whether the text would miss a renamed column, or see one that it did not. */
@@ -107,7 +125,7 @@ final class ViewFormatter {
     List<Column> columns = table.columns().get();
     List<Column> sourceColumns = requireNonNullElse(rollup.sourceColumns(), columns);
     Set<Integer> readIds = rollup.collectColumnIds();
-    Map<Integer, String> readNames = new HashMap<>();
+    Map<Integer, String> readNames = new LinkedHashMap<>();
     for (int index = 0; index < sourceColumns.size(); index++) {
       Column column = sourceColumns.get(index);
       if (readIds.contains(column.id())) {
@@ -129,14 +147,13 @@ final class ViewFormatter {
       }
       aliases = names;
     }
-    RelationName name = reference.name();
-    replaceName(
-        reference,
-        new RelationName(
-            requireNonNullElse(name.schema(), RelationName.PUBLIC_SCHEMA), name.name()),
-        table,
-        aliases);
-    return text.replaceReferences(replacements, aliasedNames);
+    String schemaName = requireNonNullElse(reference.name().schema(), RelationName.PUBLIC_SCHEMA);
+    replaceName(reference, new RelationName(schemaName, reference.name().name()), table, aliases);
+    String query = text.replaceReferences(replacements, Map.of(reference.start(), schemaName));
+    // A star stands for the columns that the table had, all of which are keys.
+    return readNames.size() == columns.size()
+        ? query
+        : ViewText.expandStars(query, List.copyOf(readNames.values()));
   }
 
   private void replaceName(
@@ -147,7 +164,7 @@ final class ViewFormatter {
     String source = relation.getFullName().formatSql();
     if (!originalName.equals(relation.getFullName())
         || !columnAliases.equals(reference.columnAliases())) {
-      addAlias(reference, originalName, source, columnAliases);
+      addAlias(reference, source, columnAliases);
     } else if (!catalog.denotesRelation(reference.name(), relation)) {
       replacements.put(
           reference.start(), new ViewText.Replacement(source, reference.alias(), columnAliases));
@@ -155,15 +172,11 @@ final class ViewFormatter {
   }
 
   /** Replaces {@code reference} with {@code source}, under the name by which the text knows it. */
-  private void addAlias(
-      ViewText.Reference reference,
-      RelationName originalName,
-      String source,
-      List<String> columnAliases) {
-    aliasedNames.add(originalName);
+  private void addAlias(ViewText.Reference reference, String source, List<String> columnAliases) {
+    String name = distinctAliases.getOrDefault(reference.start(), reference.name().name());
     replacements.put(
         reference.start(),
         new ViewText.Replacement(
-            source, requireNonNullElse(reference.alias(), originalName.name()), columnAliases));
+            source, requireNonNullElse(reference.alias(), name), columnAliases));
   }
 }

@@ -1,8 +1,8 @@
 package dev.skipline.broker.querylog;
 
-import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
+import dev.skipline.core.type.TextTruncation;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.sql.SqlParser;
 import java.time.Duration;
@@ -48,7 +48,7 @@ public record QueryRecord(
 
   /** Returns a record of bounded size, without parameter values. */
   public QueryRecord abbreviate(int maxTextLength) {
-    return replaceText(Ascii.truncate(text, maxTextLength, "..."));
+    return replaceText(TextTruncation.truncateText(text, maxTextLength, "..."));
   }
 
   /** Returns a record without literals, comments and parameter values. */

@@ -2,12 +2,12 @@ package dev.skipline.broker.session;
 
 import static dev.skipline.broker.pgcatalog.ComputedTable.createRow;
 
-import com.google.common.base.Ascii;
 import dev.skipline.broker.pgcatalog.CatalogObjects;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.Settings;
 import dev.skipline.broker.transaction.TransactionStatus;
+import dev.skipline.core.type.TextTruncation;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlParser;
 import java.net.InetSocketAddress;
@@ -70,7 +70,9 @@ final class SessionActivity {
             now,
             previous.transactionTime == null ? now : previous.transactionTime,
             now,
-            text.length() > MAX_TEXT_LENGTH ? Ascii.truncate(text, MAX_TEXT_LENGTH, "...") : text,
+            text.length() > MAX_TEXT_LENGTH
+                ? TextTruncation.truncateText(text, MAX_TEXT_LENGTH, "...")
+                : text,
             previous.applicationName);
   }
 

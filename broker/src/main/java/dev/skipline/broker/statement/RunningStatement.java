@@ -68,6 +68,12 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private final long startNanos = System.nanoTime();
   private final long parseMillis;
   private @Nullable Future<?> timeout;
+
+  /** The group's {@code max_statement_timeout}, toward which suspensions count too; 0 for none. */
+  private long groupTimeoutMillis;
+
+  private boolean isTimeoutPaused;
+
   private @Nullable SharedSnapshot snapshot;
 
   /** Current even if the snapshot is that of an earlier statement. */
@@ -107,26 +113,43 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
 
   private void createContext(long usedMillis) {
     WorkloadSettings workloads = owner.getDatabase().getWorkloadSettings();
-    long limitMillis =
-        limitTimeout(settings, workloads.getGroupProfile(owner.getLoginUser().name()));
+    groupTimeoutMillis =
+        workloads
+            .getGroupProfile(owner.getLoginUser().name())
+            .getLimit(WorkloadSettings.Limit.MAX_STATEMENT_TIMEOUT);
+    long limitMillis = limitTimeout(settings.getTimeoutMillis(), groupTimeoutMillis);
     long timeoutMillis = limitMillis == 0 ? 0 : Math.max(1, limitMillis - usedMillis);
     WorkloadGroup group = owner.resolveGroup(workloads);
-    QueryContext created =
+    context =
         new QueryContext(
             settings.isEnabled(Setting.PRUNING),
             settings.isEnabled(Setting.CACHE),
             owner.createStatementBudget(group),
             timeoutMillis,
             group);
-    context = created;
-    timeout =
-        timeoutMillis == 0
-            ? null
-            : owner.scheduleTask(() -> created.cancel(createTimeoutError()), timeoutMillis);
+    scheduleTimeout(timeoutMillis);
     context.setUserName(owner.getLoginUser().name());
     context.getMemory().setHolder(this);
     elapsedTime = context.getStatistics().getElapsedTime();
     elapsedTime.beginWait(ElapsedTime.Wait.CLIENT);
+  }
+
+  /** Replaces the timer. {@code timeoutMillis} is 0 for none. */
+  private void scheduleTimeout(long timeoutMillis) {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+    QueryContext timed = context;
+    timeout =
+        timeoutMillis == 0
+            ? null
+            : owner.scheduleTask(() -> timed.cancel(createTimeoutError()), timeoutMillis);
+  }
+
+  /** Returns what is left of {@link #groupTimeoutMillis}; 0 for no timeout. */
+  private long getRemainingGroupMillis() {
+    long usedMillis = parseMillis + TimeUnit.NANOSECONDS.toMillis(getElapsedNanos());
+    return groupTimeoutMillis == 0 ? 0 : Math.max(1, groupTimeoutMillis - usedMillis);
   }
 
   public Instant getStartTime() {
@@ -142,9 +165,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   }
 
   /** Returns the shorter of the session's timeout and its group's maximum; 0 for none. */
-  private static long limitTimeout(Settings settings, WorkloadSettings.Profile group) {
-    long sessionMillis = settings.getTimeoutMillis();
-    long groupMillis = group.getLimit(WorkloadSettings.Limit.MAX_STATEMENT_TIMEOUT);
+  private static long limitTimeout(long sessionMillis, long groupMillis) {
     return sessionMillis == 0 || groupMillis == 0
         ? Math.max(sessionMillis, groupMillis)
         : Math.min(sessionMillis, groupMillis);
@@ -373,8 +394,21 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     logsSuccess = false;
   }
 
+  /** As in PostgreSQL, {@code statement_timeout} applies to each fetch, and not between fetches. */
   public void suspendResult() {
     isSuspended = true;
+    lock.lock();
+    try {
+      if (!finished && !isTimeoutPaused && settings.getTimeoutMillis() > 0) {
+        isTimeoutPaused = true;
+        long remainingMillis = getRemainingGroupMillis();
+        // A request to a storage node may outlast the fetch that sends it.
+        context.resetDeadline(remainingMillis);
+        scheduleTimeout(remainingMillis);
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   public boolean isSuspended() {
@@ -389,6 +423,10 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     owner.getSessionClock().beginWork();
     try {
       context.checkCancellation();
+      if (isTimeoutPaused && !finished) {
+        isTimeoutPaused = false;
+        scheduleTimeout(limitTimeout(settings.getTimeoutMillis(), getRemainingGroupMillis()));
+      }
       return CpuScheduler.getShared()
           .callScheduled(context.getAccount(), () -> context.callBound(step));
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
@@ -567,9 +605,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       resultCloser = null;
       cursor = null;
     }
-    if (timeout != null) {
-      timeout.cancel(false);
-    }
+    scheduleTimeout(0);
     releaseSnapshot();
     latestTables = Map.of();
     context.getMemory().close();

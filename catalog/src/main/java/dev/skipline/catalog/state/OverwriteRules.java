@@ -36,7 +36,7 @@ public final class OverwriteRules {
         if (overwrite.range().overlapsAny(newParts)) {
           throw SqlException.of(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "the rows of load \"%s\" in %s were overwritten, and its replacement has rows in that range; replace the load with only its rows outside the range, or first restore the removal with load_version %d",
+              "the rows of load \"%s\" in %s were overwritten, and its replacement has rows in that range; replace the load with only its rows outside the range, or first restore the removal with load_version %d if system.removals still lists it",
               load.loadId(),
               overwrite.range().formatBounds(schema),
               overwrite.loadVersion());
@@ -143,7 +143,7 @@ public final class OverwriteRules {
         if (supersedesRows(overwrite, restoration)) {
           throw SqlException.of(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "the times of removal %d overlap the range %s, which load \"%s\" has overwritten since; first restore the removal with load_version %d, or drop that load",
+              "the times of removal %d overlap the range %s, which load \"%s\" has overwritten since; first restore the removal with load_version %d if system.removals still lists it, or drop that load",
               removal.id(),
               overwrite.range().formatBounds(state.getTable(removal.schema().id()).schema()),
               load.loadId(),

@@ -2,7 +2,6 @@ package dev.skipline.core.expression;
 
 import static dev.skipline.core.type.TypeKind.BOOLEAN;
 
-import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -12,6 +11,7 @@ import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.type.TextTruncation;
 import dev.skipline.core.vector.ObjectVector;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -150,7 +150,8 @@ public final class Expressions {
       return "ARRAY[" + elements.size() + " elements]";
     }
     String text =
-        Ascii.truncate(TextFormat.UTC.formatValue(type, value), MAX_DISPLAYED_LENGTH, "...");
+        TextTruncation.truncateText(
+            TextFormat.UTC.formatValue(type, value), MAX_DISPLAYED_LENGTH, "...");
     return type.kind().isNumeric() ? text : "'" + text.replace("'", "''") + "'";
   }
 

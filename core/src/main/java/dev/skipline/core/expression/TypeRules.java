@@ -44,7 +44,10 @@ public final class TypeRules {
         || source.kind() == UNKNOWN
         || target.kind() == TEXT
         || (source.kind().isNumeric() && target.kind().isNumeric())
-        || (source.kind().isDateTime() && target.kind().isDateTime());
+        || (source.kind().isDateTime() && target.kind().isDateTime())
+        || (target.kind() == TypeKind.TIME
+            && List.of(TIMESTAMP, TIMESTAMPTZ, TypeKind.INTERVAL).contains(source.kind()))
+        || (source.kind() == TypeKind.TIME && target.kind() == TypeKind.INTERVAL);
   }
 
   static boolean isCastable(DataType source, DataType target) {
@@ -53,9 +56,6 @@ public final class TypeRules {
     }
     return isAssignable(source, target)
         || source.kind() == TEXT
-        || (target.kind() == TypeKind.TIME
-            && List.of(TIMESTAMP, TIMESTAMPTZ, TypeKind.INTERVAL).contains(source.kind()))
-        || (source.kind() == TypeKind.TIME && target.kind() == TypeKind.INTERVAL)
         || (source.kind() == BOOLEAN && target.kind() == INTEGER)
         || (source.kind() == INTEGER && target.kind() == BOOLEAN);
   }

@@ -75,6 +75,58 @@ class NamespaceClientTest {
     assertThat(queryRows("SELECT tower FROM \"Mart\".towers ORDER BY 1")).containsExactly("1", "2");
   }
 
+  @Test
+  void restoresViewsFromAnArchive(@TempDir Path directory) throws Exception {
+    executeSql(
+        """
+        CREATE TABLE "Mart".calls AS SELECT 1 AS tower, 5 AS charge;
+        CREATE VIEW raw.joined AS SELECT model, charge
+          FROM raw.calls JOIN "Mart".calls ON skipline.raw.calls.tower = "Mart".calls.tower;
+        CREATE VIEW raw.nested AS
+          SELECT calls.model, (SELECT calls.charge FROM "Mart".calls WHERE calls.tower = raw.calls.tower)
+          FROM raw.calls UNION SELECT 'c', calls.charge FROM "Mart".calls ORDER BY 1;
+        CREATE MATERIALIZED VIEW raw.charges AS SELECT *, count(*) FROM "Mart".calls GROUP BY 1, 2;
+        ALTER TABLE raw.calls RENAME model TO handset; ALTER TABLE "Mart".calls ADD note text;
+        ALTER TABLE "Mart".calls RENAME charge TO amount
+        """);
+    String archive = directory.resolve("dump").toString();
+    CommandResult.run(
+            "pg_dump",
+            "--format=custom",
+            "--schema=raw",
+            "--schema=\"Mart\"",
+            "--file=" + archive,
+            cluster.getUrl())
+        .assertSuccess();
+    executeSql("DROP SCHEMA raw, \"Mart\" CASCADE");
+
+    CommandResult.run("pg_restore", "--exit-on-error", "--dbname=" + cluster.getUrl(), archive)
+        .assertSuccess();
+
+    assertThat(queryRows("TABLE raw.joined")).containsExactly("a|5");
+    assertThat(queryRows("SELECT concat(model, charge) FROM raw.nested"))
+        .containsExactlyInAnyOrder("a5", "b", "c5");
+    assertThat(queryRows("TABLE raw.charges")).containsExactly("1|5|1");
+  }
+
+  @Test
+  void columnMayBeQualifiedWithItsDatabase() throws Exception {
+    executeSql(
+        "DELETE FROM raw.calls USING generate_series(1, 1) n WHERE \"skipline\".raw.calls.tower = n");
+    assertThat(queryRows("SELECT skipline.raw.calls.* FROM raw.calls"))
+        .containsExactly("2026-01-02|2|8|b");
+  }
+
+  @Test
+  void indexNameEndsAtAWholeCharacter() throws Exception {
+    String character = Character.toString(0x20000);
+    executeSql(
+        "CREATE TABLE raw.\"%s\" (id int); CREATE INDEX ON raw.\"%1$s\" (id)"
+            .formatted(character.repeat(70)));
+    assertThat(queryRows("SELECT indexname FROM pg_indexes WHERE schemaname = 'raw'"))
+        .contains(character.repeat(63) + "_idx");
+  }
+
   private String dumpSchemas() throws Exception {
     return CommandResult.run(
             "pg_dump",
@@ -116,6 +168,27 @@ class NamespaceClientTest {
         .singleElement()
         .asString()
         .contains("varchar|3", "Handset");
+  }
+
+  @Test
+  void loadCommandFillsTheGrantedColumns(@TempDir Path directory) throws Exception {
+    executeSql(
+        """
+        CREATE TABLE raw.notes (id int, reviewer text, note text);
+        CREATE USER annotator; GRANT USAGE ON SCHEMA raw TO annotator;
+        GRANT INSERT (id, note) ON raw.notes TO annotator
+        """);
+    Path file = Files.writeString(directory.resolve("notes.csv"), "note,id\nlate,1\n");
+    String url = cluster.getUrl().replaceFirst("//.*@", "//annotator:secret@");
+    String[] command = {"load", "--url", url, "--table", "raw.notes", file.toString()};
+    assertThat(CommandResult.runSkipline(command).errors()).contains("28P01");
+    executeSql("ALTER USER annotator PASSWORD 'secret'");
+    CommandResult.runSkipline(command).assertSuccess();
+    Files.writeString(file, "note,id,reviewer\nlate,2,ann\n");
+    assertThat(CommandResult.runSkipline(command).errors()).contains("reviewer");
+    assertThat(queryRows("SELECT concat(id, reviewer, note) FROM raw.notes"))
+        .containsExactly("1late");
+    executeSql("DROP OWNED BY annotator; DROP USER annotator");
   }
 
   @Test

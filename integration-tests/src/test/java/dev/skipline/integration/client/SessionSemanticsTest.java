@@ -155,6 +155,38 @@ class SessionSemanticsTest {
   }
 
   @Test
+  void statementTimeoutAppliesToEachFetch() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("CREATE TEMP TABLE fetched AS SELECT generate_series(1, 3) AS id");
+      client.runQuery("SET statement_timeout = '3s'; BEGIN");
+      client.runQuery("DECLARE a CURSOR FOR SELECT id FROM fetched ORDER BY 1");
+      client.runQuery("DECLARE b CURSOR FOR SELECT pg_sleep(id + 600) FROM fetched");
+      client.sendParse("", "SELECT generate_series(1, 2)");
+      client.sendBind("c", "");
+      client.sendMessage('E', "c", 1);
+      assertThat(client.synchronize()).contains("D:1");
+      Thread.sleep(3200);
+
+      assertThat(client.runQuery("FETCH ALL a")).isEqualTo("T D:1 D:2 D:3 C:FETCH 3 Z:T");
+      client.sendMessage('E', "c", 0);
+      assertThat(client.synchronize()).contains("D:2").doesNotContain("E:");
+      assertThat(client.runQuery("FETCH b")).contains("E:57014");
+    }
+  }
+
+  @Test
+  void viewThatExceedsALimitOfBindingReportsThatLimit() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("CREATE TABLE listed (id int)");
+      // The definition is bound twice, and only both passes together exceed the limit.
+      String sql =
+          "CREATE MATERIALIZED VIEW listed_counts AS SELECT (id > 0) IN (%strue), count(*) FROM listed GROUP BY 1";
+      assertThat(client.runQuery(sql.formatted("1 BETWEEN 1 AND 2,".repeat(75_000))))
+          .containsAnyOf("E:54001", "E:53200");
+    }
+  }
+
+  @Test
   void savepointRollbackClosesOnlyLaterCursors() throws Exception {
     try (WireClient client = WireClient.logIn(cluster)) {
       client.runQuery("BEGIN; DECLARE a CURSOR FOR SELECT 1; SAVEPOINT s");

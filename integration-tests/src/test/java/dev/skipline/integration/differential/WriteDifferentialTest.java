@@ -97,6 +97,62 @@ class WriteDifferentialTest extends DifferentialTestBase {
   }
 
   @Test
+  void createdTablesKeepOnlyDeclaredPrecisions() throws Exception {
+    try (DifferentialSession opened = openSession()) {
+      opened.executeOnBoth(
+          "CREATE TABLE priced (a numeric(4, 2), b numeric(3, 2), s varchar(2), t varchar(3))");
+      opened.executeOnBoth("INSERT INTO priced VALUES (1.25, 0.75, 'ab', 'abc')");
+      for (String value :
+          List.of(
+              "a",
+              "0.25",
+              "-a",
+              "a * 2",
+              "abs(a)",
+              "min(a) OVER ()",
+              "lag(a) OVER ()",
+              "coalesce(a, a)",
+              "coalesce(a, b)",
+              "nullif(a, 0)",
+              "b::numeric(4, 2)",
+              "0.25::numeric(4, 2)",
+              "0.25::numeric(19, 2)",
+              "(SELECT a)",
+              "(SELECT max(a) FROM priced)",
+              "a FROM priced UNION SELECT b",
+              "s",
+              "s::varchar(3)",
+              "min(s) OVER ()",
+              "lag(s) OVER ()",
+              "coalesce(s, t)",
+              "(SELECT max(s) FROM priced)",
+              "s FROM priced UNION SELECT t")) {
+        opened.executeOnBoth("CREATE TABLE widened (v) AS SELECT " + value + " FROM priced");
+        opened.compareStatement(
+            "INSERT INTO widened VALUES ('123456789012345678.25') /* %s */".formatted(value));
+        opened.compareRows("TABLE widened /* %s */".formatted(value));
+        opened.executeOnBoth("DROP TABLE widened");
+      }
+    }
+  }
+
+  @Test
+  void assignmentConvertsToTime() throws Exception {
+    try (DifferentialSession opened = openSession()) {
+      opened.executeOnBoth("CREATE TABLE alarms (start_time time(0))");
+      for (String value :
+          List.of(
+              "timestamp '2027-01-01 06:30:00.6'",
+              "timestamptz '2027-01-01 06:30+02'",
+              "interval '26 hours'",
+              "date '2027-01-01'")) {
+        opened.compareStatement("INSERT INTO alarms (start_time) SELECT " + value);
+      }
+      opened.compareRows("SELECT start_time FROM alarms");
+    }
+  }
+
+  @Test
   void searchPathCanSelectTheTemporarySchema() throws Exception {
     try (DifferentialSession opened = openSession()) {
       opened.compareStatement("SET search_path = absent, pg_temp, public");

@@ -294,6 +294,25 @@ class DeleteTest extends SqlTestBase {
   }
 
   @Test
+  void keysAreOnlyTheColumnsOfTheTarget() throws SQLException {
+    executeSql(
+        """
+        CREATE TABLE legs AS SELECT i AS id, i % 10 AS route_id FROM generate_series(1, 2300000) i;
+        CREATE TABLE routes AS SELECT i AS id FROM generate_series(0, 8) i
+        """);
+    for (String sql :
+        List.of(
+            "DELETE FROM legs USING routes r WHERE route_id = r.id",
+            "DELETE FROM legs WHERE route_id IN (SELECT id FROM routes)",
+            "DELETE FROM legs WHERE EXISTS (WITH r AS (SELECT id FROM routes WHERE id = route_id) TABLE r)")) {
+      executeSql("BEGIN");
+      assertThat(countChanges(sql)).isEqualTo(2_070_000);
+      executeSql("ROLLBACK");
+    }
+    executeSql("DROP TABLE legs, routes");
+  }
+
+  @Test
   void moveFailsIfItsCopyLacksOrRepeatsRows() throws Exception {
     executeSql(
         "CREATE TABLE source AS SELECT i AS id FROM generate_series(1, 9) i; CREATE TABLE archive (id int)");

@@ -8,6 +8,7 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.Plan;
+import dev.skipline.sql.FromItem;
 import dev.skipline.sql.Node;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.QueryBody;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the queries whose rows a statement stores or deletes. */
@@ -64,6 +67,7 @@ public final class AssignmentBinder {
     }
     if (!(plan instanceof Plan.Selection(Plan.Scan scan, List<Expression> conjuncts))
         || context.hasVolatileCall()
+        || RollupBinder.containsSubquery(query)
         || !conjuncts.stream().allMatch(RollupBinder::dependsOnRowAlone)) {
       return null;
     }
@@ -73,6 +77,23 @@ public final class AssignmentBinder {
             node instanceof Expression.ColumnReference(int id, DataType type)
                 ? new Expression.ColumnReference(id - scan.idOffset(), type)
                 : null);
+  }
+
+  /**
+   * Returns the names of the columns of {@code target} that {@code subquery} reads as outer
+   * columns.
+   */
+  public static Set<String> collectOuterColumnNames(
+      FromItem target, Query subquery, BindContext context) {
+    Relation outer = new FromBinder(context, EnclosingScope.NONE).bindItem(target);
+    Correlation correlation = new Correlation(context, outer::findColumn);
+    var _ =
+        correlation.checkQuery((pass, resolver) ->
+            new QueryBinder(pass)
+                .bindQuery(subquery, EnclosingScope.NONE.withOuterColumns(outer, resolver)));
+    return correlation.getOuterColumns().keySet().stream()
+        .map(Node.ColumnName::name)
+        .collect(Collectors.toSet());
   }
 
   private static BoundQuery nameOutputs(Plan plan, List<Column> targets) {

@@ -191,7 +191,8 @@ public final class BindContext {
     Plan.Scan scan = plans.createScan(table);
     List<Column> columns = table.schema().columns();
     for (int index = 0; index < columns.size(); index++) {
-      fractionDigits.setDigits(scan.outputs().get(index), columns.get(index).fractionDigits());
+      Column column = columns.get(index);
+      fractionDigits.declareType(scan.outputs().get(index), column.type(), column.fractionDigits());
     }
     return scan;
   }

@@ -12,7 +12,6 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.BrokerFunction;
-import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.WindowCall;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.sql.Node;
@@ -296,14 +295,16 @@ final class ExpressionBinder {
   }
 
   private Expression bindCastOperand(Node.Cast cast) {
-    if (DataType.TIMESTAMPTZ.equals(cast.target().type().elementType())
+    DataType elementType = cast.target().type().elementType();
+    if (elementType != null
+        && !cast.target().name().startsWith("reg")
         && cast.operand() instanceof Node.Operation(String name, List<Node> items)
-        && name.equals("array")) {
-      // As in PostgreSQL, the items are cast, so a literal is read in the time zone of its view.
+        && name.equals("array")
+        && !items.isEmpty()) {
+      // As in PostgreSQL, each item is cast, so the items need no common type.
+      var itemType = new TypeName(cast.target().name(), elementType);
       return context.createCall(
-          name,
-          PlanExpressions.mapExpressions(
-              bindAll(items), item -> context.createCast(item, DataType.TIMESTAMPTZ)));
+          name, items.stream().map(item -> bindArrayItem(new Node.Cast(item, itemType))).toList());
     }
     Expression operand = bindExpression(cast.operand());
     StringType target = findStringType(cast, cast.target().type());
@@ -313,6 +314,19 @@ final class ExpressionBinder {
         && operand.type().equals(cast.target().type())) {
       context.syntax.addResolution(cast, cast.operand());
     }
+    return convertCastOperand(operand, cast);
+  }
+
+  private Expression bindArrayItem(Node.Cast cast) {
+    Expression item = bindExpression(cast.operand());
+    if (item.type().elementType() != null) {
+      throw SqlErrors.createUnsupportedError("a multidimensional array");
+    }
+    return bindCast(convertCastOperand(item, cast), cast.target());
+  }
+
+  private Expression convertCastOperand(Expression operand, Node.Cast cast) {
+    StringType target = findStringType(cast, cast.target().type());
     return target == StringType.NONE
         ? operand
         : context.strings.convertValue(operand, context.strings.getType(cast.operand()), target);

@@ -2,16 +2,19 @@ package dev.skipline.planner.binder;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.type.DataType;
 import dev.skipline.sql.Node;
 import dev.skipline.sql.TypeName;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the {@code p} of {@code time(p)} and {@code timestamp(p)}, which no data type has, as
- * PostgreSQL tracks a type modifier. CREATE TABLE AS gives it to the new columns.
+ * PostgreSQL tracks a type modifier. CREATE TABLE AS gives it to the new columns. It also tracks
+ * the precision of a numeric or varchar, to tell a declared one from one that binding has inferred.
  *
  * <p>A <i>value</i> is a bound {@link Node} or the {@link Expression} of a column, and is compared
  * by identity. Folding therefore has no effect on the result.
@@ -24,7 +27,17 @@ public final class FractionDigits {
     return digitsByValue.isEmpty() ? null : digitsByValue.get(value);
   }
 
-  void setDigits(Object value, @Nullable Integer digitCount) {
+  /** Whether a cast or a stored column gives {@code value} the precision of {@code type}. */
+  public boolean hasDeclaredPrecision(Object value, DataType type) {
+    return Objects.equals(findDigits(value), type.precision());
+  }
+
+  /** {@code fractionDigits} is null unless {@code type} is a time or timestamp that is rounded. */
+  void declareType(Object value, DataType type, @Nullable Integer fractionDigits) {
+    setDigits(value, type.precision() > 0 ? Integer.valueOf(type.precision()) : fractionDigits);
+  }
+
+  private void setDigits(Object value, @Nullable Integer digitCount) {
     if (digitCount != null) {
       digitsByValue.put(value, digitCount);
     }
@@ -56,9 +69,8 @@ public final class FractionDigits {
   /** Derives the digits of {@code node} from those of its operands. */
   void deriveDigits(Node node) {
     switch (node) {
-      case Node.Cast(_, TypeName target)
-          when target.fractionDigits() != TypeName.ALL_FRACTION_DIGITS ->
-          setDigits(node, target.fractionDigits());
+      case Node.Cast(_, TypeName(_, DataType type, int digitCount)) ->
+          declareType(node, type, digitCount == TypeName.ALL_FRACTION_DIGITS ? null : digitCount);
       case Node.Shorthand shorthand -> copyDigits(shorthand.expansion(), node);
       case Node.Operation(String name, List<Node> operands) ->
           setDigits(node, findCommonDigits(listResults(name, operands)));

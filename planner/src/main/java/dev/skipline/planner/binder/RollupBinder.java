@@ -118,6 +118,9 @@ public final class RollupBinder {
     try {
       bindText(table, rollup, context);
     } catch (SqlException failure) {
+      if (!isTextError(failure)) {
+        throw failure;
+      }
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a materialized view must not name a column that has no effect on its result",
@@ -126,7 +129,7 @@ public final class RollupBinder {
     return new SchemaChange.CreateProjection(table.schema().id(), rollup);
   }
 
-  private static boolean containsSubquery(@Nullable Object syntax) {
+  static boolean containsSubquery(@Nullable Object syntax) {
     return switch (syntax) {
       case Node.Subquery _ -> true;
       case Record tree -> containsSubquery(CanonicalSyntax.listComponents(tree));
@@ -176,10 +179,17 @@ public final class RollupBinder {
     }
   }
 
+  /**
+   * Whether the text of a view causes {@code failure}, unlike a cancellation or a lack of memory.
+   */
+  private static boolean isTextError(SqlException failure) {
+    String code = failure.getState().getCode();
+    return failure.getState().isValueError() || code.startsWith("42") || code.startsWith("3F");
+  }
+
   /** Turns an error in the text of a view into one that names it, and that its listers ignore. */
   private static SqlException describeFailure(Projection.Rollup rollup, SqlException failure) {
-    String code = failure.getState().getCode();
-    if (!failure.getState().isValueError() && !code.startsWith("42") && !code.startsWith("3F")) {
+    if (!isTextError(failure)) {
       return failure;
     }
     return new SqlException(

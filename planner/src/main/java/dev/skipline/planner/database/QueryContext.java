@@ -37,7 +37,7 @@ public final class QueryContext {
   private final RowReadLimit rowReadLimit = new RowReadLimit(cancellation);
   private final SnapshotValidation validation;
   private final long startNanos = System.nanoTime();
-  private final long timeoutMillis;
+  private volatile long timeoutMillis;
   private final ResourceAccount account;
   private final Set<Authorization> authorizations = ConcurrentHashMap.newKeySet();
   private volatile @Nullable String userName;
@@ -141,10 +141,19 @@ public final class QueryContext {
 
   /** Returns the time to the statement's deadline, or {@link TaskContext#NO_DEADLINE}. */
   public long getRemainingMillis() {
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    return timeoutMillis == 0
+    long limitMillis = timeoutMillis;
+    return limitMillis == 0
         ? TaskContext.NO_DEADLINE
-        : Math.max(0, timeoutMillis - elapsedMillis);
+        : Math.max(0, limitMillis - getElapsedMillis());
+  }
+
+  /** Sets the deadline of later requests. {@code remainingMillis} is 0 for none. */
+  public void resetDeadline(long remainingMillis) {
+    timeoutMillis = remainingMillis == 0 ? 0 : getElapsedMillis() + remainingMillis;
+  }
+
+  private long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
   /** Returns what a request sent now carries. */

@@ -5,6 +5,7 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.type.TextTruncation;
 import dev.skipline.engine.exchange.Fragment;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.exchange.RowFilter;
@@ -311,6 +312,7 @@ public final class PlanFormatter {
   }
 
   public static String formatExpression(Expression expression, IntFunction<String> names) {
-    return Ascii.truncate(Expressions.toSql(expression, names), MAX_EXPRESSION_LENGTH, "...");
+    return TextTruncation.truncateText(
+        Expressions.toSql(expression, names), MAX_EXPRESSION_LENGTH, "...");
   }
 }

@@ -1,11 +1,11 @@
 package dev.skipline.server.session;
 
-import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.type.TextTruncation;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.concurrent.locks.Lock;
@@ -47,7 +47,8 @@ public final class LoginThrottle {
    */
   public boolean checkCredentials(
       InetAddress address, String userName, BooleanSupplier credentialCheck) {
-    Client client = new Client(address, Ascii.truncate(userName, MAX_NAME_LENGTH, "..."));
+    Client client =
+        new Client(address, TextTruncation.truncateText(userName, MAX_NAME_LENGTH, "..."));
     Lock lock = locks.get(client);
     lock.lock();
     try {
