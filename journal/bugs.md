@@ -295,3 +295,7 @@ These later rows replace earlier ones of the same ID.
 | N301 (reopened) | [fixed](bugs/N301-cost-reveals-hidden-rows.md) | AccessControlTest (seen failing) | the tester's passes | other tables of such a statement count in full |
 | V45 | [fixed](bugs/V45-console.md) | ConsoleTest (seen failing) | none | no automatic closing parentheses |
 | N415 | [fixed](bugs/N415-row-limit-reveals-masked-value.md) | AccessControlTest (seen failing) | see the file | the row limit ignores more views |
+| V42 | [fixed](bugs/V42-inferred-types-and-names.md) | WriteDifferentialTest, DeleteTest, NamespaceClientTest, syntax.sql | 6 pass | computed `numeric` columns of CREATE TABLE AS have 38 digits |
+| V43 | [fixed](bugs/V43-pg-dump-archives-and-views.md) | NamespaceClientTest.restoresViewsFromAnArchive | 2 pass | none |
+| V46 | [fixed](bugs/V46-small-refusals.md) | NamespaceClientTest, SessionSemanticsTest | none | none |
+| K31 (cursors) | [fixed](bugs/K31-refused-statements.md) | SessionSemanticsTest.statementTimeoutAppliesToEachFetch | passes | none |

@@ -85,6 +85,6 @@ SELECT count(*) FROM calls WHERE kind SIMILAR TO 'k[12]'
 SELECT ARRAY[3, '0.25']::numeric[], ARRAY[1, 2.50]::text[], ARRAY[1, true]::int[], ARRAY['1', NULL, 2.6]::int[], ARRAY[1.005, '2']::numeric(4, 2)[]
 SELECT ARRAY[date '2027-01-01', timestamp '2027-01-02 03:00']::text[], ARRAY['abc', 12345]::varchar(2)[], ARRAY['10:00', timestamp '2027-01-02 03:00']::time[]
 SELECT id, ARRAY[id, '7', charge]::float8[], ARRAY[kind, id]::text[], charge = ANY (ARRAY[1, '2.5']::numeric[]) FROM calls WHERE id < 12
-SELECT ARRAY[code, 'x ']::text[], ARRAY[code, 'x ']::varchar[], code = ANY (ARRAY['a ', 'ab']::varchar[]), code = ANY (ARRAY['a ', code]::text[]), ARRAY[code, 1]::name[] FROM shifts
+SELECT ARRAY[code, 'x ']::text[], ARRAY[code, 'x ']::varchar[]::text, code = ANY (ARRAY['a ', 'ab']::varchar[]), code = ANY (ARRAY['a ', code]::text[]), ARRAY[code, 1]::name[]::text FROM shifts
 SELECT ARRAY[1, 'x']::int[]
 SELECT ARRAY[1, now()]::int[]

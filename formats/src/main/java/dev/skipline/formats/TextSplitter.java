@@ -137,7 +137,10 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
     return parity;
   }
 
-  /** Excludes a last line that holds only the end-of-data marker, which psql sends. In the text format, pg_restore sends empty lines after it. */
+  /**
+   * Excludes a last line that holds only the end-of-data marker, which psql sends. In the text
+   * format, pg_restore sends empty lines after it.
+   */
   private int findEndOfData(byte[] bytes, int length) {
     int end = length;
     while (!dialect.isCsv() && end > 1 && bytes[end - 1] == '\n' && bytes[end - 2] == '\n') {
