@@ -180,16 +180,20 @@ class KnownFaultTest {
   /** Runs last, because it removes a node. */
   @Test
   @Order(Integer.MAX_VALUE)
-  @ExpectedFailure("V32")
   void temporaryTableIsIndexedAfterDrainOfDeadNode() throws Exception {
     try (Connection connection = cluster.connect()) {
-      TestCluster.executeSql(connection, "CREATE TEMPORARY TABLE scratch AS SELECT 1 AS id");
+      TestCluster.executeSql(
+          connection,
+          "CREATE TEMPORARY TABLE scratch WITH (time_column = 'day') AS SELECT date '2026-01-01' + id / 2 AS day, id FROM generate_series(0, 19) AS id");
       runSetup(() -> faults.runAdmin("set-replicas", "2"));
       cluster.killNodes("storage-3");
       waitUntilNodeCount("state = 'down'", 1);
       runSetup(() -> faults.runAdmin("drain", faults.readStorageNodeId("storage-3")));
       waitUntil(() -> KnownIssues.readCatalogState(cluster).nodes().size() == 2);
-      KnownIssues.assertNotRefused(connection, "CREATE INDEX ON scratch (id)", "42704");
+      TestCluster.executeSql(connection, "CREATE INDEX ON scratch (id)");
+      TestCluster.executeSql(connection, "DELETE FROM scratch WHERE id % 2 = 0");
+      assertThat(TestCluster.queryRows(connection, "SELECT count(*) FROM scratch"))
+          .containsExactly("10");
     }
   }
 

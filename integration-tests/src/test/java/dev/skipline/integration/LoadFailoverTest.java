@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
-/** Loads commit all their rows, in one attempt, when nodes that have a share of them fail. */
+/** Loads and rewrites commit, in one attempt, when nodes that have a share of their rows fail. */
 @Execution(ExecutionMode.SAME_THREAD)
 class LoadFailoverTest {
   private static final int ROWS_PER_COPY = Integer.getInteger("failover.rowsPerCopy", 5000);
@@ -180,6 +181,80 @@ class LoadFailoverTest {
         cluster.resumeNode(nodeId);
       }
       assertAllRowsLoaded("uploaded");
+    }
+  }
+
+  @Test
+  void rewritesSurviveCrashOfNodeWithSortedRows() throws Exception {
+    cluster.waitUntilResult(
+        "SELECT count(*) FROM system.nodes WHERE role = 'storage' AND state = 'up'", "6");
+    cluster.executeSql(
+        "CREATE TABLE rewritten WITH (time_column = 'time') AS SELECT timestamp '2026-09-01' + id * interval '0.25 s' AS time, id FROM generate_series(0, 299999) AS id");
+    runWithCrash(connection -> {
+      CopyIn copy =
+          startCopy(
+              connection,
+              "rewritten",
+              ", REPLACE_START '2026-09-01 01:00', REPLACE_END '2026-09-01 02:00'");
+      copy.endCopy();
+    });
+    assertThat(cluster.queryRows("SELECT count(*), count(DISTINCT id) FROM rewritten"))
+        .containsExactly("285600|285600");
+    runWithCrash(connection ->
+        executeSql(
+            connection,
+            "CREATE MATERIALIZED VIEW rewritten_ids AS SELECT id, count(*) FROM rewritten GROUP BY 1"));
+    assertThat(cluster.queryRows("SELECT count(*), sum(count) FROM rewritten_ids"))
+        .containsExactly("285600|285600");
+  }
+
+  private interface SessionTask {
+    void run(Connection connection) throws SQLException;
+  }
+
+  /** Kills the first node that has sorted rows of {@code task} once any node has finished a run. */
+  private static void runWithCrash(SessionTask task) throws Exception {
+    StorageFaults.waitUntil("no write has runs", () -> findNodeWithFile("runs-") == null);
+    try (var executor = Executors.newSingleThreadExecutor();
+        Connection connection = cluster.connect()) {
+      var outcome =
+          executor.submit(() -> {
+            task.run(connection);
+            return null;
+          });
+      String nodeId = null;
+      while (!outcome.isDone() && nodeId == null) {
+        nodeId = findNodeWithFile("runs-");
+      }
+      if (nodeId != null) {
+        cluster.killNodes(nodeId);
+      }
+      try {
+        outcome.get();
+      } finally {
+        if (nodeId != null) {
+          cluster.startNodes(nodeId);
+        }
+      }
+    }
+  }
+
+  @Test
+  void deleteContinuesWithoutPausedNode() throws Exception {
+    cluster.waitUntilResult(
+        "SELECT count(*) FROM system.nodes WHERE role = 'storage' AND state = 'up'", "6");
+    cluster.executeSql(
+        "CREATE TABLE deleted WITH (time_column = 'day') AS SELECT date '2026-01-01' + id % 30 AS day, id FROM generate_series(0, 2999) AS id");
+    try (Connection connection = cluster.connect()) {
+      // A call to the paused node would last a minute.
+      executeSql(connection, "SET statement_timeout = '45s'");
+      cluster.pauseNode("storage-5");
+      try {
+        executeSql(connection, "DELETE FROM deleted WHERE id < 300");
+        assertThat(cluster.queryRows("SELECT count(*) FROM deleted")).containsExactly("2700");
+      } finally {
+        cluster.resumeNode("storage-5");
+      }
     }
   }
 

@@ -26,9 +26,11 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -133,7 +135,7 @@ public final class FileClient {
   public Map<Integer, Map<FileId, LocalFile>> checkFiles(
       Multimap<StorageNodeInfo, StoredFile> filesByNode,
       BiPredicate<Integer, StoredFile> isVerified) {
-    return indexCopies(fetchCheckResults(filesByNode, isVerified));
+    return indexCopies(fetchCheckResults(filesByNode, isVerified, null));
   }
 
   static Map<Integer, Map<FileId, LocalFile>> indexCopies(
@@ -143,16 +145,24 @@ public final class FileClient {
             resultsByNode, result -> Maps.uniqueIndex(result.files(), LocalFile::id)));
   }
 
-  /** Like {@link #checkFiles}, but returns each node's whole answer. */
+  /**
+   * Like {@link #checkFiles}, but returns each node's whole answer.
+   *
+   * @param timeout null for that of the request
+   */
   Map<Integer, FileProtocol.CheckResult> fetchCheckResults(
       Multimap<StorageNodeInfo, StoredFile> filesByNode,
-      BiPredicate<Integer, StoredFile> isVerified) {
+      BiPredicate<Integer, StoredFile> isVerified,
+      @Nullable Duration timeout) {
     Map<Integer, CompletableFuture<FileProtocol.CheckResult>> calls = new HashMap<>();
     filesByNode
         .asMap()
         .forEach((node, files) ->
             calls.put(
                 node.id(), startCheck(node, files, file -> isVerified.test(node.id(), file))));
+    if (timeout != null) {
+      calls.replaceAll((_, call) -> call.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS));
+    }
     Map<Integer, FileProtocol.CheckResult> resultsByNode = new HashMap<>();
     calls.forEach((nodeId, call) -> {
       try {

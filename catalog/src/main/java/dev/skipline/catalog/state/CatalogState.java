@@ -285,6 +285,17 @@ public record CatalogState(
   }
 
   /**
+   * Returns the replicas of {@code file} that are up. A file of an open write, such as that of a
+   * temporary table, may name a node that a drain has removed.
+   */
+  public List<StorageNodeInfo> listLiveReplicas(StoredFile file) {
+    return file.replicas().stream()
+        .map(nodes::get)
+        .filter(node -> node != null && node.isLive())
+        .toList();
+  }
+
+  /**
    * Returns whether a node counts as having the files that it received after {@code
    * uploadPosition}.
    */

@@ -120,15 +120,17 @@ final class DistributedLoad implements CopyLoad {
     this.job = job;
     this.requestedLoadId = requestedLoadId;
     this.replacedLoads = replacedLoads;
-    shuffle = new Shuffle(job, job.getSchema());
+    shuffle =
+        new Shuffle(
+            job,
+            job.getSchema(),
+            (writeId, node) ->
+                coordinator.relocateRuns(
+                    requireNonNull(brokersByWriteId.get(writeId)),
+                    new WriteProtocol.RelocateRequest(writeId, node)));
     uploader = shuffle.openInput(coordinator.scratchDirectory);
-    job.detectStalls();
     brokersByWriteId.put(job.getWriteId(), coordinator.address);
     coordinator.uploaders.put(job.getWriteId(), uploader);
-    shuffle.setRunOwners((writeId, node) ->
-        coordinator.relocateRuns(
-            requireNonNull(brokersByWriteId.get(writeId)),
-            new WriteProtocol.RelocateRequest(writeId, node)));
   }
 
   /**

@@ -104,7 +104,8 @@ record LossRecovery(Catalog catalog, RpcClient client, long tableId) {
     boolean hasCommitted = false;
     for (int day : missingFiles.stream().map(file -> file.part().day()).distinct().toList()) {
       try (WriteJob job = new WriteJob(catalog, client, tableId, false)) {
-        new LoadCommitter(catalog, job, context).discardLostRows(state -> planDiscard(state, day));
+        new LoadCommitter(catalog, job, context)
+            .discardLostRows(state -> planDiscard(job, state, day));
         hasCommitted = true;
       } catch (SqlException failure) {
         throw hasCommitted
@@ -118,7 +119,7 @@ record LossRecovery(Catalog catalog, RpcClient client, long tableId) {
     }
   }
 
-  private RewritePlan planDiscard(CatalogState state, int day) {
+  private RewritePlan planDiscard(WriteJob job, CatalogState state, int day) {
     Table table = state.getTable(tableId);
     List<MissingFile> lostFiles = findMissingFiles(state, listParts(table, List.of(day)));
     checkReachable(lostFiles);
@@ -134,7 +135,7 @@ record LossRecovery(Catalog catalog, RpcClient client, long tableId) {
         table,
         day,
         lostFiles.stream().map(lost -> lost.file().id()).collect(Collectors.toSet()),
-        part -> PartFiles.findLoads(client, state, part, part.loadNumbers()));
+        part -> PartFiles.findLoads(job, state, part, part.loadNumbers()));
   }
 
   private List<MissingFile> findMissingFiles(CatalogState state, List<Part> parts) {

@@ -247,8 +247,7 @@ public final class Compactor {
   public static boolean areReadable(List<Part> parts, CatalogState state) {
     return parts.stream()
         .flatMap(part -> part.segments().stream())
-        .allMatch(segment ->
-            segment.replicas().stream().anyMatch(nodeId -> state.getNode(nodeId).isLive()));
+        .allMatch(segment -> !state.listLiveReplicas(segment).isEmpty());
   }
 
   private void runJob(long tableId, RewritePlan plan, List<DayKey> days) {

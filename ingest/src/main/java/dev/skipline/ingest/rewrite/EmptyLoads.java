@@ -2,7 +2,7 @@ package dev.skipline.ingest.rewrite;
 
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.ingest.worker.PartFiles;
-import dev.skipline.rpc.RpcClient;
+import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.storage.part.Part;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +17,7 @@ final class EmptyLoads {
 
   /** Returns those of {@code candidates} that have no visible row in the base {@code parts}. */
   static Set<Long> findEmptyLoads(
-      RpcClient client, CatalogState state, List<Part> parts, Set<Long> candidates) {
+      WriteJob job, CatalogState state, List<Part> parts, Set<Long> candidates) {
     Set<Long> emptyLoads = new HashSet<>(candidates);
     parts.stream()
         .filter(part -> part.loadNumbers().size() == 1)
@@ -25,7 +25,7 @@ final class EmptyLoads {
     for (Part part : parts) {
       List<Long> named = part.loadNumbers().stream().filter(emptyLoads::contains).toList();
       if (!named.isEmpty()) {
-        emptyLoads.removeAll(PartFiles.findLoads(client, state, part, named));
+        emptyLoads.removeAll(PartFiles.findLoads(job, state, part, named));
       }
     }
     return emptyLoads;

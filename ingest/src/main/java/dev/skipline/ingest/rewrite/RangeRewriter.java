@@ -89,8 +89,7 @@ public record RangeRewriter(
           List<Part> others = new ArrayList<>(listParts(Projection.BASE_ID, day));
           others.removeAll(dayParts);
           Set<Long> emptyLoads =
-              EmptyLoads.findEmptyLoads(
-                  job.getClient(), state, others, collectLoadNumbers(dayParts));
+              EmptyLoads.findEmptyLoads(job, state, others, collectLoadNumbers(dayParts));
           others.stream().filter(holdsAny(emptyLoads)).forEach(parts::add);
         });
     return parts;
@@ -206,7 +205,7 @@ public record RangeRewriter(
     }
     List<Part> copies = new ArrayList<>();
     for (Part copy : buildParts(plan)) {
-      Set<Long> loadNumbers = PartFiles.findLoads(job.getClient(), state, copy, copy.loadNumbers());
+      Set<Long> loadNumbers = PartFiles.findLoads(job, state, copy, copy.loadNumbers());
       copies.add(copy.withSegments(copy.segments(), loadNumbers.stream().sorted().toList()));
     }
     return copies;

@@ -13,7 +13,8 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.ingest.rewrite.RollupSources.Source;
-import dev.skipline.ingest.worker.Shuffle;
+import dev.skipline.ingest.worker.LostRunsException;
+import dev.skipline.ingest.worker.StoredShuffle;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.planner.database.QueryContext;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class RewritePlan {
   /** One request reads its segments for this many rollups in turn, so the disk is read once. */
   private static final int MAX_ROLLUPS_PER_SCAN = 8;
+
+  private static final int MAX_SHUFFLE_ATTEMPTS = 6;
 
   private record Target(int projectionId, int day) {}
 
@@ -328,13 +331,7 @@ public final class RewritePlan {
     while (!pending.isEmpty()) {
       List<Target> targets = selectFinest(pending, rollupSources);
       pending.removeAll(Set.copyOf(targets));
-      Shuffle shuffle = new Shuffle(job, schema.withRestorableColumns());
-      addTargets(targets, schema, rollupSources, shuffle, state, context);
-      List<Part> added =
-          shuffle.buildParts(
-              (projectionId, day) -> getContent(new Target(projectionId, day)).loadNumbers(),
-              false,
-              context);
+      List<Part> added = buildTargets(targets, job, schema, rollupSources, state, context);
       for (Part part : added) {
         Target target = new Target(part.projectionId(), part.day());
         built
@@ -344,9 +341,37 @@ public final class RewritePlan {
       }
       parts.addAll(added);
       rollupSources.addParts(added);
-      rollupErrors.putAll(shuffle.collectRollupErrors());
     }
     return parts;
+  }
+
+  private List<Part> buildTargets(
+      List<Target> targets,
+      WriteJob job,
+      TableSchema schema,
+      RollupSources rollupSources,
+      CatalogState state,
+      QueryContext context) {
+    for (int attempt = 1; ; attempt++) {
+      StoredShuffle shuffle =
+          new StoredShuffle(job, schema.withRestorableColumns(), state, context);
+      addTargets(targets, schema, rollupSources, shuffle);
+      try {
+        List<Part> parts =
+            shuffle.buildParts(
+                (projectionId, day) -> getContent(new Target(projectionId, day)).loadNumbers());
+        rollupErrors.putAll(shuffle.collectRollupErrors());
+        return parts;
+      } catch (LostRunsException failure) {
+        if (attempt == MAX_SHUFFLE_ATTEMPTS) {
+          throw failure;
+        }
+        if (attempt == MAX_SHUFFLE_ATTEMPTS / 2) {
+          // The nodes may be merely slow.
+          job.tolerateStalls();
+        }
+      }
+    }
   }
 
   private Source getContent(Target target) {
@@ -375,9 +400,7 @@ public final class RewritePlan {
       List<Target> targets,
       TableSchema schema,
       RollupSources rollupSources,
-      Shuffle shuffle,
-      CatalogState state,
-      QueryContext context) {
+      StoredShuffle shuffle) {
     Map<Source, List<WriteProtocol.Derivation>> derivationsBySource = new LinkedHashMap<>();
     for (Target target : targets) {
       Source content = getContent(target);
@@ -385,9 +408,7 @@ public final class RewritePlan {
       if (rollup == null) {
         content
             .parts()
-            .forEach(source ->
-                shuffle.addPart(
-                    source, content.loadNumbers(), target.projectionId, state, context));
+            .forEach(source -> shuffle.addPart(source, content.loadNumbers(), target.projectionId));
         continue;
       }
       for (RollupSources.Input input : rollupSources.chooseInputs(rollup, content)) {
@@ -398,9 +419,8 @@ public final class RewritePlan {
     }
     derivationsBySource.forEach((source, derivations) ->
         Lists.partition(derivations, MAX_ROLLUPS_PER_SCAN)
-            .forEach(shared ->
-                shuffle.addAggregation(
-                    source.parts(), source.loadNumbers(), shared, state, context)));
+            .forEach(
+                shared -> shuffle.addAggregation(source.parts(), source.loadNumbers(), shared)));
   }
 
   /** Returns the target if it is a rollup of base rows, which the kernels of queries compute. */

@@ -13,12 +13,11 @@ import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.ingest.worker.PartFiles;
 import dev.skipline.ingest.worker.RowMatcher;
-import dev.skipline.ingest.worker.Shuffle;
+import dev.skipline.ingest.worker.StoredShuffle;
 import dev.skipline.ingest.worker.TaskGroup;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowSelector;
-import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.DeletionVector;
 import dev.skipline.storage.part.FileId;
@@ -57,7 +56,6 @@ public final class RowDeleter {
   private static final int MAX_CONCURRENT_DAYS = 4;
 
   private final WriteJob job;
-  private final RpcClient client;
   private final CatalogState state;
   private final Table table;
   private final RowMatcher matcher;
@@ -80,7 +78,6 @@ public final class RowDeleter {
   public RowDeleter(
       WriteJob job, CatalogState state, boolean correctsLearnedParts, QueryContext context) {
     this.job = job;
-    client = job.getClient();
     this.state = state;
     this.context = context;
     memory = new MemoryBudget("deletion", Long.MAX_VALUE, context.getMemory());
@@ -89,9 +86,9 @@ public final class RowDeleter {
         correctsLearnedParts && state.featureLevel() >= Commit.Deletion.LEARNED_PARTS_LEVEL
             ? stored
             : stored.withLearnedProjections(List.of());
-    matcher = new RowMatcher(client, state, context);
+    matcher = new RowMatcher(job, state, context);
     correction = new LearnedCorrection(job, state, table, context);
-    learnedMatcher = new RowMatcher(client, state, correction.getContext());
+    learnedMatcher = new RowMatcher(job, state, correction.getContext());
     indexedColumns =
         table
             .streamProjections()
@@ -189,7 +186,8 @@ public final class RowDeleter {
   private List<Part> retainRows(List<DayDeletion> days) {
     List<Part> retained = new ArrayList<>();
     Map<Integer, Set<Long>> copiedLoadsByDay = new HashMap<>();
-    Shuffle shuffle = new Shuffle(job, table.schema().withRestorableColumns());
+    StoredShuffle shuffle =
+        new StoredShuffle(job, table.schema().withRestorableColumns(), state, context);
     for (DayDeletion day : days) {
       for (Part part : table.getParts(Projection.BASE_ID).getDayParts(day.day)) {
         Map<StoredFile, DeletedRows> rowsBySegment = new HashMap<>();
@@ -206,14 +204,12 @@ public final class RowDeleter {
           retained.add(part.withoutLoads(Sets.difference(Set.copyOf(part.loadNumbers()), loads)));
         } else {
           copiedLoadsByDay.computeIfAbsent(day.day, _ -> new TreeSet<>()).addAll(loads);
-          rowsBySegment.forEach(
-              (segment, rows) -> shuffle.addSelectedRows(part, segment, rows, state, context));
+          rowsBySegment.forEach((segment, rows) -> shuffle.addSelectedRows(part, segment, rows));
         }
       }
     }
     retained.addAll(
-        shuffle.buildParts(
-            (_, day) -> List.copyOf(requireNonNull(copiedLoadsByDay.get(day))), false, context));
+        shuffle.buildParts((_, day) -> List.copyOf(requireNonNull(copiedLoadsByDay.get(day)))));
     return retained;
   }
 
@@ -256,7 +252,7 @@ public final class RowDeleter {
       return vectorsByPart.computeIfAbsent(
           part.getId(),
           _ -> {
-            DeletionVector vector = PartFiles.fetchDeletionVector(client, state, part);
+            DeletionVector vector = PartFiles.fetchDeletionVector(job, state, part);
             taskMemory.reserveBytes(vector.estimateBytes());
             return vector;
           });
@@ -295,7 +291,7 @@ public final class RowDeleter {
       List<Part> original = table.getParts(Projection.BASE_ID).getDayParts(day);
       List<Part> masked = hideRows(original, rowsBySegment);
       Set<Long> emptyLoads =
-          EmptyLoads.findEmptyLoads(client, state, masked, rowCountsByLoad.keySet());
+          EmptyLoads.findEmptyLoads(job, state, masked, rowCountsByLoad.keySet());
       baseParts = masked.stream().map(part -> part.withoutLoads(emptyLoads)).toList();
       original.stream().filter(this::isAffected).forEach(removedParts::add);
       replacedLoads.addAll(Part.collectLoadNumbers(removedParts));

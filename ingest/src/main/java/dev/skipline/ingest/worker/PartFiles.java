@@ -5,7 +5,6 @@ import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Cancellation;
-import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.storage.part.DeletedRows;
@@ -21,8 +20,8 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -73,12 +72,11 @@ public final class PartFiles {
     }
   }
 
-  public static DeletionVector fetchDeletionVector(
-      RpcClient client, CatalogState state, Part part) {
+  public static DeletionVector fetchDeletionVector(WriteJob job, CatalogState state, Part part) {
     Part.Deletions deletions = part.deletions();
     return deletions == null
         ? DeletionVector.EMPTY
-        : callReplica(client, state, deletions.file(), READ_DELETION_VECTOR, deletions.file().id());
+        : callReplica(job, state, deletions.file(), READ_DELETION_VECTOR, deletions.file().id());
   }
 
   /**
@@ -86,20 +84,20 @@ public final class PartFiles {
    * catalog may also name the loads of its siblings.
    */
   public static Set<Long> findLoads(
-      RpcClient client, CatalogState state, Part part, Collection<Long> candidates) {
+      WriteJob job, CatalogState state, Part part, Collection<Long> candidates) {
     Set<Long> found = new HashSet<>();
     if (part.segments().isEmpty()) {
       return found;
     }
-    DeletionVector vector = fetchDeletionVector(client, state, part);
+    DeletionVector vector = fetchDeletionVector(job, state, part);
     for (int index = 0; index < part.segments().size() && !found.containsAll(candidates); index++) {
       StoredFile segment = part.segments().get(index);
       DeletedRows deletedRows = vector.getRows(part, index);
       LoadNumbers loads =
           deletedRows.isEmpty()
-              ? callReplica(client, state, segment, LIST_LOADS, segment.id())
+              ? callReplica(job, state, segment, LIST_LOADS, segment.id())
               : callReplica(
-                  client,
+                  job,
                   state,
                   segment,
                   LIST_VISIBLE_LOADS,
@@ -110,33 +108,32 @@ public final class PartFiles {
     return found;
   }
 
-  static <Q, R> R callReplica(
-      RpcClient client, CatalogState state, StoredFile file, RpcMethod<Q, R> method, Q request) {
+  private static <Q, R> R callReplica(
+      WriteJob job, CatalogState state, StoredFile file, RpcMethod<Q, R> method, Q request) {
     return callReplica(
-        state, file, node -> awaitResponse(client.call(node.address(), method, request, TIMEOUT)));
+        job,
+        state,
+        file,
+        node ->
+            job.awaitCall(
+                job.getClient().call(node.address(), method, request, TIMEOUT),
+                List.of(node.address())));
   }
 
-  /** Waits for {@code call}, and cancels it if the task of this thread is canceled. */
-  static <R> R awaitResponse(CompletableFuture<R> call) {
-    try {
-      Cancellation.awaitCurrent(call);
-      return call.join();
-    } finally {
-      call.cancel(false);
-    }
-  }
-
-  /** Returns the response of the first replica of {@code file} that gives one. */
+  /** Like {@link #tryReplicas}, with the replicas and attempts of {@link WriteJob#readFile}. */
   static <R> R callReplica(
-      CatalogState state, StoredFile file, Function<StorageNodeInfo, R> callNode) {
+      WriteJob job, CatalogState state, StoredFile file, Function<StorageNodeInfo, R> callNode) {
+    return job.readFile(file, state, replicas -> tryReplicas(file, replicas, callNode));
+  }
+
+  /** Returns the response of the first of {@code replicas} that gives one. */
+  static <R> R tryReplicas(
+      StoredFile file, List<StorageNodeInfo> replicas, Function<StorageNodeInfo, R> callNode) {
     String reason = "its replicas are down";
     SqlException refusal = null;
-    for (int nodeId : file.replicas()) {
-      StorageNodeInfo node = state.getNode(nodeId);
+    for (StorageNodeInfo node : replicas) {
       try {
-        if (node.isLive()) {
-          return callNode.apply(node);
-        }
+        return callNode.apply(node);
       } catch (SqlException failure) {
         Cancellation.checkCurrent();
         if (failure.getState().isValueError()
@@ -153,7 +150,8 @@ public final class PartFiles {
     if (refusal != null) {
       throw refusal;
     }
-    throw SqlException.of(
-        SqlState.CLUSTER_UNAVAILABLE, "cannot read file %s: %s", file.id(), reason);
+    throw new UnreadableFileException(
+        SqlException.of(
+            SqlState.CLUSTER_UNAVAILABLE, "cannot read file %s: %s", file.id(), reason));
   }
 }

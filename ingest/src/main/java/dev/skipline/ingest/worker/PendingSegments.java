@@ -27,11 +27,15 @@ final class PendingSegments {
   /** Returns the live nodes that store any of the segments. */
   List<StorageNodeInfo> listHolders(CatalogState state) {
     return segments.stream()
-        .flatMap(segment -> segment.file().replicas().stream())
+        .flatMap(segment -> state.listLiveReplicas(segment.file()).stream())
         .distinct()
-        .map(state::getNode)
-        .filter(StorageNodeInfo::isLive)
         .toList();
+  }
+
+  List<SegmentRows> takeAllSegments() {
+    List<SegmentRows> taken = List.copyOf(segments);
+    segments.clear();
+    return taken;
   }
 
   /** Removes and returns one scan's worth of the segments that {@code node} stores. */

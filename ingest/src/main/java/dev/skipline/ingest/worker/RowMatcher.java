@@ -12,7 +12,6 @@ import dev.skipline.engine.scan.RowFinder;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowSelector;
 import dev.skipline.rpc.NodeTask;
-import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.storage.manifest.Manifest;
@@ -94,8 +93,8 @@ public final class RowMatcher {
   private final CatalogState state;
   private final QueryContext context;
 
-  public RowMatcher(RpcClient client, CatalogState state, QueryContext context) {
-    calls = new StatementTasks(client, state, context);
+  public RowMatcher(WriteJob job, CatalogState state, QueryContext context) {
+    calls = new StatementTasks(job, state, context);
     this.state = state;
     this.context = context;
   }

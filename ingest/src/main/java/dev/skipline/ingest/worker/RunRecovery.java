@@ -44,15 +44,17 @@ public final class RunRecovery {
   private record Build(BuildRequest request, Map<NodeAddress, Long> checksumsByNode) {}
 
   private final WriteJob job;
-  private final @Nullable Owners owners;
+  private final Owners owners;
   private final Collection<RunSet> runSets;
   private final Queue<Build> builds = new ConcurrentLinkedQueue<>();
   private final Set<NodeAddress> replacedNodes = ConcurrentHashMap.newKeySet();
   private final Set<NodeAddress> irreplaceableNodes = ConcurrentHashMap.newKeySet();
   private int replacementCount;
 
-  /** Without {@code owners}, no node is replaced. */
-  RunRecovery(WriteJob job, @Nullable Owners owners, Collection<RunSet> runSets) {
+  /** If set, it ends each remaining build. */
+  private volatile @Nullable LostRunsException loss;
+
+  RunRecovery(WriteJob job, Owners owners, Collection<RunSet> runSets) {
     this.job = job;
     this.owners = owners;
     this.runSets = runSets;
@@ -60,13 +62,12 @@ public final class RunRecovery {
 
   /** Returns those of {@code sources} that a call need not wait for if they stall. */
   List<NodeAddress> selectReplaceable(Collection<NodeAddress> sources) {
-    return sources.stream()
-        .filter(node -> owners != null && !irreplaceableNodes.contains(node))
-        .toList();
+    return sources.stream().filter(node -> !irreplaceableNodes.contains(node)).toList();
   }
 
   /** Replaces the stalled nodes that have runs. Builds wait for the irreplaceable ones. */
   void replaceStalledNodes() {
+    checkRunsExist();
     for (NodeAddress node : selectReplaceable(job.listStalledNodes())) {
       var _ = tryReplaceNode(node);
     }
@@ -74,24 +75,22 @@ public final class RunRecovery {
 
   /** Moves all runs away from {@code node}, and returns whether it has none left. */
   synchronized boolean tryReplaceNode(NodeAddress node) {
+    checkRunsExist();
     List<RunId> lostIds = listRunsByNode().getOrDefault(node, List.of());
     if (lostIds.isEmpty()) {
       return true;
     }
-    if (owners == null
-        || irreplaceableNodes.contains(node)
-        || ++replacementCount > MAX_REPLACED_NODE_COUNT) {
+    if (irreplaceableNodes.contains(node) || ++replacementCount > MAX_REPLACED_NODE_COUNT) {
       irreplaceableNodes.add(node);
       return false;
     }
     replacedNodes.add(node);
     try {
-      Owners sources = owners;
       var relocations =
           lostIds.stream()
               .map(RunId::writeId)
               .distinct()
-              .map(id -> RpcServer.runBlocking(() -> sources.relocateRuns(id, node)))
+              .map(id -> RpcServer.runBlocking(() -> owners.relocateRuns(id, node)))
               .toList();
       Map<RunId, RunLocation> moved = new HashMap<>();
       relocations.forEach(relocation ->
@@ -101,6 +100,9 @@ public final class RunRecovery {
       }
       runSets.forEach(runs -> runs.relocateRuns(moved));
       return true;
+    } catch (LostRunsException failure) {
+      loss = failure;
+      throw failure;
     } catch (SqlException failure) {
       LOGGER.warn(
           "Write {} cannot replace the sorted rows on {}: {}",
@@ -109,6 +111,13 @@ public final class RunRecovery {
           failure.getMessage());
       irreplaceableNodes.add(node);
       return false;
+    }
+  }
+
+  private void checkRunsExist() {
+    LostRunsException failure = loss;
+    if (failure != null) {
+      throw failure;
     }
   }
 
@@ -123,9 +132,7 @@ public final class RunRecovery {
   }
 
   void recordBuild(BuildRequest request, WriteProtocol.BuildResult result) {
-    if (owners != null) {
-      builds.add(new Build(request, result.checksumsByNode()));
-    }
+    builds.add(new Build(request, result.checksumsByNode()));
   }
 
   /**

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,19 @@ public final class SegmentSampler {
 
   /** The caller must hold a lease on {@code state}. */
   public static Response fetchHashes(RpcClient client, CatalogState state, Request request) {
-    return PartFiles.callReplica(client, state, request.segment, SAMPLE, request);
+    return PartFiles.tryReplicas(
+        request.segment,
+        state.listLiveReplicas(request.segment),
+        node -> {
+          CompletableFuture<Response> call =
+              client.call(node.address(), SAMPLE, request, PartFiles.TIMEOUT);
+          try {
+            Cancellation.awaitCurrent(call);
+            return call.join();
+          } finally {
+            call.cancel(false);
+          }
+        });
   }
 
   static Response sampleSegment(FileStore store, Request request) throws IOException {

@@ -11,7 +11,6 @@ import dev.skipline.formats.InputSplit;
 import dev.skipline.formats.SplitSink;
 import dev.skipline.ingest.worker.WriteProtocol.InputRows;
 import dev.skipline.ingest.worker.WriteProtocol.RunLocation;
-import dev.skipline.ingest.worker.WriteProtocol.RunSummary;
 import dev.skipline.ingest.worker.WriteProtocol.SortResult;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.Empty;
@@ -88,7 +87,7 @@ public final class SplitUploader implements AutoCloseable {
   /**
    * A split and where its runs are.
    *
-   * @param runShape the IDs and row counts of its runs, which sorting it again must reproduce
+   * @param runShape see {@link SortResult#describeRuns}
    */
   private record SortedSplit(SpooledSplit split, NodeAddress node, List<Object> runShape) {}
 
@@ -238,7 +237,7 @@ public final class SplitUploader implements AutoCloseable {
           resendSplit(new Transfer(node, split.id), requireNonNull(split.blocks));
         }
         SortResult result = shuffle.sortInput(node, split.id, split.rows, split.blocks != null);
-        sortedSplits.add(new SortedSplit(split, node.address(), describeRuns(result)));
+        sortedSplits.add(new SortedSplit(split, node.address(), result.describeRuns()));
         return result;
       } catch (SqlException attemptFailure) {
         failure = attemptFailure;
@@ -252,15 +251,6 @@ public final class SplitUploader implements AutoCloseable {
       resend.awaitMessages(1, true);
     }
     resend.awaitMessages(0, true);
-  }
-
-  private static List<Object> describeRuns(SortResult result) {
-    List<Object> shape = new ArrayList<>();
-    for (RunSummary summary : result.runs()) {
-      shape.add(List.of(summary.projectionId(), summary.rowCount()));
-      summary.locations().forEach(location -> shape.add(location.id()));
-    }
-    return shape;
   }
 
   /**
@@ -282,7 +272,7 @@ public final class SplitUploader implements AutoCloseable {
       sorts.startTask(
           () -> {
             SortResult result = sortSplit(lost.split, lostNode, loss);
-            if (!describeRuns(result).equals(lost.runShape)) {
+            if (!result.describeRuns().equals(lost.runShape)) {
               throw Shuffle.convertNodeFailure(lostNode, loss);
             }
             result.runs().forEach(summary -> locations.addAll(summary.locations()));

@@ -19,8 +19,8 @@ import java.util.function.Supplier;
 final class StallDetector {
   static final Duration ROUND_INTERVAL = Duration.ofMillis(250);
 
-  private static final int LOAD_ROUND_COUNT = 5;
-  private static final int REWRITE_ROUND_COUNT = 60;
+  private static final int PROMPT_ROUND_COUNT = 5;
+  private static final int TOLERANT_ROUND_COUNT = 60;
   private static final Duration MIN_ROUND_DISTANCE = ROUND_INTERVAL.multipliedBy(9).dividedBy(10);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(15);
 
@@ -44,16 +44,20 @@ final class StallDetector {
     this.client = client;
     this.delayRoundCount = delayRoundCount;
     this.stalledRoundCount = stalledRoundCount;
-    maxPingAge = MIN_ROUND_DISTANCE.multipliedBy(stalledRoundCount / LOAD_ROUND_COUNT);
+    maxPingAge = MIN_ROUND_DISTANCE.multipliedBy(stalledRoundCount / PROMPT_ROUND_COUNT);
   }
 
-  static StallDetector createForLoad(RpcClient client) {
-    return new StallDetector(client, 0, LOAD_ROUND_COUNT);
+  /** For a write that a client waits for: it gives up on a node within two seconds of silence. */
+  static StallDetector createPrompt(RpcClient client) {
+    return new StallDetector(client, 0, PROMPT_ROUND_COUNT);
   }
 
-  /** A rewrite pings only during a call of over 15 s, and tolerates 15 s of failed pings. */
-  static StallDetector createForRewrite(RpcClient client) {
-    return new StallDetector(client, REWRITE_ROUND_COUNT, REWRITE_ROUND_COUNT);
+  /**
+   * For a background write: it pings only during a call of over 15 s, and tolerates 15 s of failed
+   * pings.
+   */
+  static StallDetector createTolerant(RpcClient client) {
+    return new StallDetector(client, TOLERANT_ROUND_COUNT, TOLERANT_ROUND_COUNT);
   }
 
   /** Returns whether a call that has been pending for {@code roundCount} rounds needs pings. */
@@ -63,7 +67,7 @@ final class StallDetector {
 
   /**
    * Runs a round if one is due. Returns the stalled among the listed nodes, unless fewer than
-   * {@code requiredCount} others answer, in which case waiting is the write's only chance.
+   * {@code requiredCount} writable ones answer, in which case waiting is the write's only chance.
    */
   synchronized List<StorageNodeInfo> findStalledNodes(
       Supplier<List<StorageNodeInfo>> listNodes, int requiredCount) {
@@ -83,7 +87,8 @@ final class StallDetector {
             client.sharePing(node.address(), FileProtocol.PING_DRIVE, maxPingAge, PING_TIMEOUT);
       }
     }
-    return nodes.stream().filter(node -> getProbe(node).hasAnswered).count() < requiredCount
+    return nodes.stream().filter(node -> node.isWritable() && getProbe(node).hasAnswered).count()
+            < requiredCount
         ? List.of()
         : nodes.stream()
             .filter(node -> getProbe(node).failedRoundCount >= stalledRoundCount)

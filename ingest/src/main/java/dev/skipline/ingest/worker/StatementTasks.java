@@ -8,10 +8,10 @@ import dev.skipline.core.task.TaskUsage;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
-import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.TaskRequest;
 import dev.skipline.storage.part.StoredFile;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
@@ -24,7 +24,7 @@ final class StatementTasks {
   /** The encoded requests in transit per storage node, which also holds their decoded forms. */
   private static final long WINDOW_BYTES_PER_NODE = 16 << 20;
 
-  private final RpcClient client;
+  private final WriteJob job;
   private final CatalogState state;
   private final QueryContext context;
   private final int windowBytes;
@@ -33,8 +33,8 @@ final class StatementTasks {
   /** Held from the encoding of a request until it fits {@link #window}. */
   private final ReentrantLock encodingLock = new ReentrantLock();
 
-  StatementTasks(RpcClient client, CatalogState state, QueryContext context) {
-    this.client = client;
+  StatementTasks(WriteJob job, CatalogState state, QueryContext context) {
+    this.job = job;
     this.state = state;
     this.context = context;
     windowBytes =
@@ -61,8 +61,8 @@ final class StatementTasks {
     }
     try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
       memory.setBytes(encoded.ownBytes());
-      return context.callBound(
-          () -> PartFiles.callReplica(state, file, node -> new Attempt().callNode(node, encoded)));
+      return context.callBound(() ->
+          PartFiles.callReplica(job, state, file, node -> new Attempt().callNode(node, encoded)));
     } finally {
       window.release(permitCount);
     }
@@ -75,13 +75,14 @@ final class StatementTasks {
     <R> R callNode(StorageNodeInfo node, TaskRequest<R> request) {
       context.getStatistics().addContactedNode(node.id());
       CompletableFuture<R> call =
-          client.callTask(
-              node.address(),
-              request,
-              context.createTaskContext(),
-              PartFiles.TIMEOUT,
-              this::recordUsage);
-      R response = PartFiles.awaitResponse(call);
+          job.getClient()
+              .callTask(
+                  node.address(),
+                  request,
+                  context.createTaskContext(),
+                  PartFiles.TIMEOUT,
+                  this::recordUsage);
+      R response = job.awaitCall(call, List.of(node.address()));
       context.getRowReadLimit().addAcceptedRows(countedUsage.rowsRead());
       return response;
     }

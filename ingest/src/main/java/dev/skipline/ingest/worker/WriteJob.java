@@ -13,6 +13,7 @@ import dev.skipline.catalog.placement.BucketCountPolicy;
 import dev.skipline.catalog.placement.BucketPlacement;
 import dev.skipline.catalog.placement.Placement;
 import dev.skipline.catalog.placement.PlacementInput;
+import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
@@ -44,6 +45,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,7 @@ public final class WriteJob implements AutoCloseable {
   private record NodeView(
       Placement placement,
       BucketPlacement buckets,
+      List<StorageNodeInfo> members,
       List<StorageNodeInfo> writable,
       int refreshCount) {
     static NodeView of(PlacementInput input, int refreshCount) {
@@ -75,6 +78,7 @@ public final class WriteJob implements AutoCloseable {
       return new NodeView(
           new Placement(input, ThreadLocalRandom.current().nextLong()),
           new BucketPlacement(input),
+          input.nodes().stream().map(PlacementInput.NodeUsage::node).toList(),
           writable,
           refreshCount);
     }
@@ -114,13 +118,15 @@ public final class WriteJob implements AutoCloseable {
   /**
    * Begins a write.
    *
-   * @param isBackground whether it leaves half of each node's threads to other writes
+   * @param isBackground whether it leaves half of each node's threads to other writes, and waits
+   *     longer for a silent node
    */
   public WriteJob(Catalog catalog, RpcClient client, long tableId, boolean isBackground) {
     this.catalog = catalog;
     this.client = client;
     this.isBackground = isBackground;
-    stallDetector = StallDetector.createForRewrite(client);
+    stallDetector =
+        isBackground ? StallDetector.createTolerant(client) : StallDetector.createPrompt(client);
     uploadPosition = catalog.getCachedState().position();
     write = beginWrite(catalog, tableId);
     session = new WriteProtocol.Session(write.writeId(), 0);
@@ -135,11 +141,6 @@ public final class WriteJob implements AutoCloseable {
       OutdatedRollups.replaceRollups(catalog, table.schema());
     }
     return catalog.beginWrite(tableId);
-  }
-
-  /** Makes the write give up on a node within two seconds of silence, if it has others. */
-  public void detectStalls() {
-    stallDetector = StallDetector.createForLoad(client);
   }
 
   /**
@@ -296,7 +297,9 @@ public final class WriteJob implements AutoCloseable {
     // A node that was excluded for another reason may still hold runs.
     Supplier<List<StorageNodeInfo>> listCandidates =
         () ->
-            nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
+            nodes.members.stream()
+                .filter(node -> node.isLive() && !stalledNodes.contains(node.address()))
+                .toList();
     for (StorageNodeInfo node :
         stallDetector.findStalledNodes(listCandidates, write.placement().replicaCount())) {
       recordFailure(
@@ -401,6 +404,53 @@ public final class WriteJob implements AutoCloseable {
     } catch (SqlException readFailure) {
       LOGGER.info("Write {} keeps its list of nodes: {}", getWriteId(), readFailure.getMessage());
     }
+  }
+
+  /** Does the same for the node at {@code address}. */
+  void excludeNode(NodeAddress address, String reason) {
+    nodes.members.stream()
+        .filter(node -> node.isLive() && node.address().equals(address))
+        .forEach(
+            node -> excludeNode(new NodeFailure(node.id(), SqlState.CLUSTER_UNAVAILABLE, reason)));
+  }
+
+  /**
+   * Returns the result of {@code read} for the replicas of {@code file} that are up in {@code
+   * state} and have not stalled. If that throws {@link UnreadableFileException}, it gets a second
+   * attempt with all replicas that are up by then, since a node may have returned or been merely
+   * slow.
+   */
+  <R> R readFile(StoredFile file, CatalogState state, Function<List<StorageNodeInfo>, R> read) {
+    try {
+      return read.apply(
+          state.listLiveReplicas(file).stream()
+              .filter(node -> !stalledNodes.contains(node.address()))
+              .toList());
+    } catch (UnreadableFileException _) {
+      checkOpen();
+      try (CatalogLease lease = catalog.readState()) {
+        List<StorageNodeInfo> replicas = lease.getState().listLiveReplicas(file);
+        replicas.forEach(this::readmitNode);
+        return read.apply(replicas);
+      }
+    }
+  }
+
+  /** Ends the exclusion of a node, unless its disk is full. */
+  private synchronized void readmitNode(StorageNodeInfo node) {
+    if (stalledNodes.remove(node.address())) {
+      tolerateStalls();
+    }
+    NodeFailure failure = failures.get(node.id());
+    if (failure != null && failure.state() != SqlState.DISK_FULL) {
+      capacities.remove(node.id());
+      failures.remove(node.id());
+    }
+  }
+
+  /** Makes the write wait for a silent node as long as a background write does. */
+  public void tolerateStalls() {
+    stallDetector = StallDetector.createTolerant(client);
   }
 
   private synchronized void recordFailure(NodeFailure failure) {

@@ -26,6 +26,7 @@ import dev.skipline.storage.segment.SegmentSummary;
 import dev.skipline.worker.read.ExchangeProtocol;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +192,16 @@ public final class WriteProtocol {
       List<RunSummary> runs,
       DecodeFindings findings,
       @Tag(Tag.FIRST_HINT) boolean countsBlankRows) {
+    /** Returns the IDs and row counts of the runs, which sorting the split again must reproduce. */
+    List<Object> describeRuns() {
+      List<Object> shape = new ArrayList<>();
+      for (RunSummary summary : runs) {
+        shape.add(List.of(summary.projectionId(), summary.rowCount()));
+        summary.locations().forEach(location -> shape.add(location.id()));
+      }
+      return shape;
+    }
+
     RowExtent computeExtent() {
       return runs.stream()
           .filter(run -> run.projectionId() == Projection.BASE_ID)
