@@ -196,23 +196,25 @@ class LoadFailoverTest {
               connection,
               "rewritten",
               ", REPLACE_START '2026-09-01 01:00', REPLACE_END '2026-09-01 02:00'");
+      byte[] row = "2026-09-01 01:30,-1\n".getBytes(UTF_8);
+      copy.writeToCopy(row, 0, row.length);
       copy.endCopy();
     });
     assertThat(cluster.queryRows("SELECT count(*), count(DISTINCT id) FROM rewritten"))
-        .containsExactly("285600|285600");
+        .containsExactly("285601|285601");
     runWithCrash(connection ->
         executeSql(
             connection,
             "CREATE MATERIALIZED VIEW rewritten_ids AS SELECT id, count(*) FROM rewritten GROUP BY 1"));
     assertThat(cluster.queryRows("SELECT count(*), sum(count) FROM rewritten_ids"))
-        .containsExactly("285600|285600");
+        .containsExactly("285601|285601");
   }
 
   private interface SessionTask {
     void run(Connection connection) throws SQLException;
   }
 
-  /** Kills the first node that has sorted rows of {@code task} once any node has finished a run. */
+  /** Runs {@code task}, and kills the first node that has sorted many of its rows. */
   private static void runWithCrash(SessionTask task) throws Exception {
     StorageFaults.waitUntil("no write has runs", () -> findNodeWithFile("runs-") == null);
     try (var executor = Executors.newSingleThreadExecutor();
@@ -224,9 +226,11 @@ class LoadFailoverTest {
           });
       String nodeId = null;
       while (!outcome.isDone() && nodeId == null) {
-        nodeId = findNodeWithFile("runs-");
+        nodeId = findNodeWithFile("runs-", 100_000);
       }
       if (nodeId != null) {
+        // The sort ends meanwhile.
+        Thread.sleep(100);
         cluster.killNodes(nodeId);
       }
       try {
@@ -259,9 +263,13 @@ class LoadFailoverTest {
   }
 
   private static String findNodeWithFile(String prefix) throws Exception {
+    return findNodeWithFile(prefix, 0);
+  }
+
+  private static String findNodeWithFile(String prefix, long minBytes) throws Exception {
     for (String nodeId : cluster.listNodeIds(Role.STORAGE)) {
       try (Stream<Path> files = Files.walk(cluster.getDataDirectory(nodeId))) {
-        if (files.anyMatch(file -> file.getFileName().toString().startsWith(prefix))) {
+        if (files.anyMatch(file -> file.getFileName().toString().startsWith(prefix) && file.toFile().length() >= minBytes)) {
           return nodeId;
         }
       } catch (UncheckedIOException _) {
