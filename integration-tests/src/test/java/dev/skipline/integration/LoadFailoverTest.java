@@ -269,7 +269,10 @@ class LoadFailoverTest {
   private static String findNodeWithFile(String prefix, long minBytes) throws Exception {
     for (String nodeId : cluster.listNodeIds(Role.STORAGE)) {
       try (Stream<Path> files = Files.walk(cluster.getDataDirectory(nodeId))) {
-        if (files.anyMatch(file -> file.getFileName().toString().startsWith(prefix) && file.toFile().length() >= minBytes)) {
+        if (files.anyMatch(
+            file ->
+                file.getFileName().toString().startsWith(prefix)
+                    && file.toFile().length() >= minBytes)) {
           return nodeId;
         }
       } catch (UncheckedIOException _) {
