@@ -6,6 +6,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.storage.io.LoadReserve;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,8 @@ final class WorkerSession implements AutoCloseable {
   private volatile long renewalNanos = System.nanoTime();
   private final Cancellation cancellation = new Cancellation();
   private final CpuLimit cpuLimit;
+  private final AtomicLong diskBytes = new AtomicLong();
+  private volatile boolean leavesLoadReserve;
 
   /** Only the builds of learned data have a CPU limit. */
   private final boolean isLearning;
@@ -41,7 +45,7 @@ final class WorkerSession implements AutoCloseable {
   private int runFileCount;
 
   WorkerSession(Path temporaryDirectory, long writeId) {
-    this(temporaryDirectory, new WriteProtocol.Session(writeId, 0));
+    this(temporaryDirectory, new WriteProtocol.Session(writeId, 0, false));
   }
 
   WorkerSession(Path temporaryDirectory, WriteProtocol.Session request) {
@@ -60,7 +64,8 @@ final class WorkerSession implements AutoCloseable {
         SqlState.CLUSTER_UNAVAILABLE, "the node no longer has the write's temporary files");
   }
 
-  void renew() {
+  void renew(WriteProtocol.Session request) {
+    leavesLoadReserve = request.leavesLoadReserve();
     renewalNanos = System.nanoTime();
   }
 
@@ -101,6 +106,19 @@ final class WorkerSession implements AutoCloseable {
     } catch (IllegalStateException | IOException | SqlException failure) {
       checkOpen();
       throw failure;
+    }
+  }
+
+  /** Counts {@code byteCount} as written, and then {@linkplain #checkDiskSpace checks}. */
+  void addDiskBytes(long byteCount) {
+    diskBytes.addAndGet(byteCount);
+    checkDiskSpace();
+  }
+
+  /** Throws DISK_FULL if the write has reached a {@link LoadReserve} that it must leave. */
+  void checkDiskSpace() {
+    if (leavesLoadReserve) {
+      LoadReserve.checkSpace(directory, diskBytes.get());
     }
   }
 
