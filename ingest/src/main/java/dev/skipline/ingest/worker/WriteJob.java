@@ -13,7 +13,9 @@ import dev.skipline.catalog.placement.BucketCountPolicy;
 import dev.skipline.catalog.placement.BucketPlacement;
 import dev.skipline.catalog.placement.Placement;
 import dev.skipline.catalog.placement.PlacementInput;
+import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.NodeHealth;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -44,6 +46,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -65,16 +68,20 @@ public final class WriteJob implements AutoCloseable {
 
   /** The nodes as the catalog last listed them, after {@code refreshCount} earlier listings. */
   private record NodeView(
+      PlacementInput input,
       Placement placement,
       BucketPlacement buckets,
+      List<StorageNodeInfo> members,
       List<StorageNodeInfo> writable,
       int refreshCount) {
     static NodeView of(PlacementInput input, int refreshCount) {
       List<StorageNodeInfo> writable = new ArrayList<>(input.listWritableNodes());
       Collections.shuffle(writable);
       return new NodeView(
+          input,
           new Placement(input, ThreadLocalRandom.current().nextLong()),
           new BucketPlacement(input),
+          input.nodes().stream().map(PlacementInput.NodeUsage::node).toList(),
           writable,
           refreshCount);
     }
@@ -114,16 +121,18 @@ public final class WriteJob implements AutoCloseable {
   /**
    * Begins a write.
    *
-   * @param isBackground whether it leaves half of each node's threads to other writes
+   * @param isBackground whether it leaves half of each node's threads to other writes, and waits
+   *     longer for a silent node
    */
   public WriteJob(Catalog catalog, RpcClient client, long tableId, boolean isBackground) {
     this.catalog = catalog;
     this.client = client;
     this.isBackground = isBackground;
-    stallDetector = StallDetector.createForRewrite(client);
+    stallDetector =
+        isBackground ? StallDetector.createTolerant(client) : StallDetector.createPrompt(client);
     uploadPosition = catalog.getCachedState().position();
     write = beginWrite(catalog, tableId);
-    session = new WriteProtocol.Session(write.writeId(), 0);
+    session = new WriteProtocol.Session(write.writeId(), 0, true);
     nodes = NodeView.of(write.placement(), 0);
     renewer = Thread.startVirtualThread(this::renewSessions);
   }
@@ -135,11 +144,6 @@ public final class WriteJob implements AutoCloseable {
       OutdatedRollups.replaceRollups(catalog, table.schema());
     }
     return catalog.beginWrite(tableId);
-  }
-
-  /** Makes the write give up on a node within two seconds of silence, if it has others. */
-  public void detectStalls() {
-    stallDetector = StallDetector.createForLoad(client);
   }
 
   /**
@@ -174,7 +178,15 @@ public final class WriteJob implements AutoCloseable {
 
   /** Sets {@link WriteProtocol.Session#maxCpuNanos}, before any task starts. */
   public void setCpuLimit(long maxCpuNanos) {
-    session = new WriteProtocol.Session(getWriteId(), maxCpuNanos);
+    session = new WriteProtocol.Session(getWriteId(), maxCpuNanos, session.leavesLoadReserve());
+  }
+
+  /** Lets the write use the disk space that is reserved for loads. */
+  public void allowLoadReserve() {
+    if (session.leavesLoadReserve()) {
+      session = new WriteProtocol.Session(getWriteId(), session.maxCpuNanos(), false);
+      notifyNodes(WriteProtocol.RENEW);
+    }
   }
 
   /** Returns the ID that names the write's files, and that is a load's number. */
@@ -268,7 +280,8 @@ public final class WriteJob implements AutoCloseable {
 
   /**
    * Returns the result of {@code call}. Cancels it and throws CLUSTER_UNAVAILABLE as soon as one of
-   * its {@code dependencies} has stalled; that node is then excluded.
+   * its {@code dependencies} has stalled; that node is then excluded, as is a sole dependency whose
+   * disk is full.
    */
   <R> R awaitCall(CompletableFuture<R> call, Collection<NodeAddress> dependencies) {
     try {
@@ -283,7 +296,14 @@ public final class WriteJob implements AutoCloseable {
         }
       }
     } catch (ExecutionException failure) {
-      throw SqlException.from(requireNonNull(failure.getCause()));
+      SqlException error = SqlException.from(requireNonNull(failure.getCause()));
+      if (error.getState() == SqlState.DISK_FULL && dependencies.size() == 1) {
+        nodes.writable.stream()
+            .filter(node -> dependencies.contains(node.address()))
+            .forEach(node ->
+                recordFailure(new NodeFailure(node.id(), error.getState(), error.getMessage())));
+      }
+      throw error;
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new SqlException(SqlState.QUERY_CANCELED, "the write was interrupted", interruption);
@@ -296,7 +316,9 @@ public final class WriteJob implements AutoCloseable {
     // A node that was excluded for another reason may still hold runs.
     Supplier<List<StorageNodeInfo>> listCandidates =
         () ->
-            nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
+            nodes.members.stream()
+                .filter(node -> node.isLive() && !stalledNodes.contains(node.address()))
+                .toList();
     for (StorageNodeInfo node :
         stallDetector.findStalledNodes(listCandidates, write.placement().replicaCount())) {
       recordFailure(
@@ -403,6 +425,53 @@ public final class WriteJob implements AutoCloseable {
     }
   }
 
+  /** Does the same for the node at {@code address}. */
+  void excludeNode(NodeAddress address, String reason) {
+    nodes.members.stream()
+        .filter(node -> node.isLive() && node.address().equals(address))
+        .forEach(
+            node -> excludeNode(new NodeFailure(node.id(), SqlState.CLUSTER_UNAVAILABLE, reason)));
+  }
+
+  /**
+   * Returns the result of {@code read} for the replicas of {@code file} that are up in {@code
+   * state} and have not stalled. If that throws {@link UnreadableFileException}, it gets a second
+   * attempt with all replicas that are up by then, since a node may have returned or been merely
+   * slow.
+   */
+  <R> R readFile(StoredFile file, CatalogState state, Function<List<StorageNodeInfo>, R> read) {
+    try {
+      return read.apply(
+          state.listLiveReplicas(file).stream()
+              .filter(node -> !stalledNodes.contains(node.address()))
+              .toList());
+    } catch (UnreadableFileException _) {
+      checkOpen();
+      try (CatalogLease lease = catalog.readState()) {
+        List<StorageNodeInfo> replicas = lease.getState().listLiveReplicas(file);
+        replicas.forEach(this::readmitNode);
+        return read.apply(replicas);
+      }
+    }
+  }
+
+  /** Ends the exclusion of a node, unless its disk is full. */
+  private synchronized void readmitNode(StorageNodeInfo node) {
+    if (stalledNodes.remove(node.address())) {
+      tolerateStalls();
+    }
+    NodeFailure failure = failures.get(node.id());
+    if (failure != null && failure.state() != SqlState.DISK_FULL) {
+      capacities.remove(node.id());
+      failures.remove(node.id());
+    }
+  }
+
+  /** Makes the write wait for a silent node as long as a background write does. */
+  public void tolerateStalls() {
+    stallDetector = StallDetector.createTolerant(client);
+  }
+
   private synchronized void recordFailure(NodeFailure failure) {
     if (failures.putIfAbsent(failure.nodeId(), failure) == null && !isClosed) {
       LOGGER.warn(
@@ -472,11 +541,33 @@ public final class WriteJob implements AutoCloseable {
     }
   }
 
+  /** Reports that too few nodes are left for a new file. */
   SqlException createShortageError(String reason) {
-    boolean isDiskFull =
-        !failures.isEmpty()
-            && failures.values().stream()
-                .allMatch(failure -> failure.state() == SqlState.DISK_FULL);
+    NodeView view = nodes;
+    long usableCount =
+        view.writable.stream().filter(node -> !failures.containsKey(node.id())).count();
+    long fullCount = view.input.nodes().stream().filter(usage -> hasFullDisk(usage.node())).count();
+    int replicaCount = view.input.replicaCount();
+    return createNodeError(
+        reason, usableCount < replicaCount && usableCount + fullCount >= replicaCount);
+  }
+
+  /** Reports that none of {@code candidates} could run a task. */
+  SqlException createShortageError(String reason, Collection<StorageNodeInfo> candidates) {
+    return createNodeError(reason, candidates.stream().anyMatch(this::hasFullDisk));
+  }
+
+  private boolean hasFullDisk(StorageNodeInfo node) {
+    NodeFailure failure = failures.get(node.id());
+    return failure == null
+        ? node.health() == NodeHealth.DISK_FULL
+        : failure.state() == SqlState.DISK_FULL;
+  }
+
+  /**
+   * @param isDiskFull whether more disk space alone would let the write succeed
+   */
+  private SqlException createNodeError(String reason, boolean isDiskFull) {
     return new SqlException(
         isDiskFull ? SqlState.DISK_FULL : SqlState.CLUSTER_UNAVAILABLE,
         reason
@@ -538,7 +629,10 @@ public final class WriteJob implements AutoCloseable {
         return new ReplicaConfirmer(new FileClient(client), lease.getState(), uploadPosition)
             .confirmReplicas(commit, context);
       } catch (SqlException failure) {
-        if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE || attempt > MAX_REFRESH_COUNT) {
+        boolean isShortage =
+            failure.getState() == SqlState.CLUSTER_UNAVAILABLE
+                || failure.getState() == SqlState.DISK_FULL;
+        if (!isShortage || attempt > MAX_REFRESH_COUNT) {
           throw failure;
         }
       }
