@@ -7,13 +7,8 @@ import dev.skipline.broker.scan.RemoteMerger;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
-import dev.skipline.core.memory.MemoryBudget;
-import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
-import dev.skipline.core.vector.ChargedCursor;
-import dev.skipline.engine.aggregate.GroupFilter;
-import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.exchange.Fragment;
 import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.Partitioning;
@@ -52,7 +47,7 @@ public final class GroupExchange implements RemoteMerger {
             context, new ComputeStage(context, fragment, List.of(partials), List.of()), fragment);
     return merge.valueBucketCount() == 0
         ? cursor
-        : addCounts(cursor, query, queryContext.getMemory());
+        : new CountAddingCursor(cursor, query, merge.shares(), queryContext.getMemory());
   }
 
   @Override
@@ -96,21 +91,5 @@ public final class GroupExchange implements RemoteMerger {
 
   private static BatchCursor gatherRows(StageContext context, Stage stage, Fragment fragment) {
     return new GatherCursor(context, stage, Vectors.getTypes(fragment.taskPlan().outputs()));
-  }
-
-  /** Combines the distinct counts that {@code cursor} has for each bucket of values. */
-  private static BatchCursor addCounts(BatchCursor cursor, GroupQuery query, MemoryBudget memory) {
-    List<Batch> groups = new ArrayList<>();
-    try (cursor;
-        MemoryReservation reservation = new MemoryReservation(memory)) {
-      for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
-        reservation.addBytes(batch.estimateBytes());
-        groups.add(batch);
-      }
-    }
-    return new ChargedCursor(
-        new GroupFilter(query.selection().conjuncts())
-            .selectGroups(PartialPartitioner.addCounts(query.groups(), groups, memory)),
-        memory);
   }
 }

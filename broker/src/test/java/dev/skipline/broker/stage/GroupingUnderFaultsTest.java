@@ -242,6 +242,33 @@ class GroupingUnderFaultsTest {
     assertThat(totals.getCount(Counter.MERGE_PARTITIONS)).isPositive();
   }
 
+  @Test
+  void smallGroupsBesideALargeOneNeedNoBrokerMemory() throws Exception {
+    long[] values = new Random(0).longs(PART_COUNT * ROWS_PER_PART, 0, Long.MAX_VALUE).toArray();
+    long[] keys = Arrays.stream(values).map(value -> value % 5 < 2 ? 0 : value).toArray();
+    Rows rows = new Rows(keys, values, Integer.MAX_VALUE);
+    try (ReadCluster cluster =
+        new ReadCluster(
+            directory,
+            PART_COUNT,
+            Set.of(),
+            List.of(KEY, VALUE, WEIGHT),
+            PART_COUNT,
+            1,
+            rows::listChunks,
+            ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      cluster.router.setFeatureLevel(ValueShares.FEATURE_LEVEL);
+      Query query = new Query(List.of(2), 1, true, 3);
+      QueryContext context =
+          new QueryContext(true, false, new MemoryBudget("query", 96 << 20, null));
+      List<Batch> batches =
+          ReadCluster.runQuery(
+              query.toTableQuery(cluster.getTable()), cluster.storage, new ResultCache(0), context);
+      assertThat(batches.stream().flatMap(GroupingUnderFaultsTest::streamRows))
+          .containsExactlyElementsOf(query.computeExpectedRows(rows.computeGroups()));
+    }
+  }
+
   private void checkDataSet(int seed, int featureLevel, QueryStatistics totals) throws Exception {
     Rows rows = Rows.generateRows(seed);
     Path seedDirectory = Files.createDirectory(directory.resolve("seed"));

@@ -169,7 +169,17 @@ public record ValueShares(int[] shareCounts, int[] stripedCalls) {
   /** Like {@link #separateCells}, for a batch that is not packed yet. */
   private @Nullable Batch separateRows(
       ScanOutput.Groups groups, Batch partial, BiConsumer<Integer, Batch> divider) {
-    int[] buckets = findKeyBuckets(groups, partial);
+    Batch whole = selectWholeGroups(groups, partial, divider);
+    return whole == null ? null : RowPacker.packBatch(whole, groups.keys().size());
+  }
+
+  /**
+   * Passes the partial or final rows of each divided bucket to {@code divider}, and returns the
+   * other rows if there are any.
+   */
+  public @Nullable Batch selectWholeGroups(
+      ScanOutput.Groups groups, Batch batch, BiConsumer<Integer, Batch> divider) {
+    int[] buckets = findKeyBuckets(groups, batch);
     IntArrayList wholeRows = new IntArrayList();
     Int2ObjectOpenHashMap<IntArrayList> rowsByBucket = new Int2ObjectOpenHashMap<>();
     for (int row = 0; row < buckets.length; row++) {
@@ -179,11 +189,8 @@ public record ValueShares(int[] shareCounts, int[] stripedCalls) {
           .add(row);
     }
     rowsByBucket.forEach(
-        (bucket, rows) -> divider.accept(bucket, partial.selectRows(rows.elements(), rows.size())));
-    return wholeRows.isEmpty()
-        ? null
-        : RowPacker.packBatch(
-            partial.selectRows(wholeRows.elements(), wholeRows.size()), groups.keys().size());
+        (bucket, rows) -> divider.accept(bucket, batch.selectRows(rows.elements(), rows.size())));
+    return wholeRows.isEmpty() ? null : batch.selectRows(wholeRows.elements(), wholeRows.size());
   }
 
   private void addShares(ScanOutput.Groups groups, Batch rows, int keyBucket, List<Batch> packed) {
