@@ -5,6 +5,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.CancelableIo;
 import dev.skipline.core.task.SharedThreadPool;
+import dev.skipline.storage.io.LoadReserve;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -124,6 +125,10 @@ public final class SpillSpace {
           quotaBytes >> 20);
     }
     writtenBytes.addAndGet(bytes);
+  }
+
+  void checkDiskSpace() {
+    LoadReserve.checkSpace(directory, usedBytes.get());
   }
 
   void releaseBytes(long bytes) {
