@@ -298,3 +298,4 @@ These later rows replace earlier ones of the same ID.
 | V45 | [fixed](bugs/V45-console.md) | ConsoleTest (seen failing) | none | no automatic closing parentheses |
 | N415 | [fixed](bugs/N415-row-limit-reveals-masked-value.md) | AccessControlTest (seen failing) | see the file | the row limit ignores more views |
 | V32 | [fixed](bugs/V32-rewrites-depend-on-one-node.md) | `LoadFailoverTest`, `KnownFaultTest.temporaryTableIsIndexedAfterDrainOfDeadNode` | all three pass | pings during the slow calls of a rewrite |
+| N470 | [fixed](bugs/N470-large-group-fills-broker.md) | GroupingUnderFaultsTest (seen failing) | the tester's passes | |
