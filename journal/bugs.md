@@ -301,3 +301,9 @@ These later rows replace earlier ones of the same ID.
 | N406 | [fixed](bugs/N406-node-restart-fails-waiting-shard.md) | KnownFaultTest | not rerun | |
 | N413 | [fixed](bugs/N413-shard-of-removed-load-waits.md) | LoadOutcomeTest | not rerun | The refusal takes 20 s |
 | V3 (shards) | [fixed](bugs/V3-rename-splits-load.md) unless a shard's write begins between the lookup and the swap | NameResolutionTest (seen failing) | none | Up to three more small calls per waiting shard |
+| V42 | [fixed](bugs/V42-inferred-types-and-names.md) | WriteDifferentialTest, DeleteTest, NamespaceClientTest, syntax.sql | 6 pass | computed `numeric` columns of CREATE TABLE AS have 38 digits |
+| V43 | [fixed](bugs/V43-pg-dump-archives-and-views.md) | NamespaceClientTest.restoresViewsFromAnArchive | 2 pass | none |
+| V46 | [fixed](bugs/V46-small-refusals.md) | NamespaceClientTest, SessionSemanticsTest | none | none |
+| K31 (cursors) | [fixed](bugs/K31-refused-statements.md) | SessionSemanticsTest.statementTimeoutAppliesToEachFetch | passes | none |
+| V32 | [fixed](bugs/V32-rewrites-depend-on-one-node.md) | `LoadFailoverTest`, `KnownFaultTest.temporaryTableIsIndexedAfterDrainOfDeadNode` | all three pass | pings during the slow calls of a rewrite |
+| N470 | [fixed](bugs/N470-large-group-fills-broker.md) | GroupingUnderFaultsTest (seen failing) | the tester's passes | |
