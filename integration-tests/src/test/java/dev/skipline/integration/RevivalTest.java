@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /**
@@ -591,33 +592,119 @@ class RevivalTest {
   }
 
   @Test
-  void copyWithoutAListOfIdsRefusesAFileWithDeletedRows() throws Exception {
-    String table = swapTableOfManyLoads(true);
+  void copyOfManyLoadsRefusesAFileWithDeletedRows() throws Exception {
+    String table = createTableOfManyLoads(Route.COPY);
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    swapTable(table, Swap.PURGING_LARGE_SOURCE);
     assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a"))).isEqualTo("55000");
     assertThat(sendLoad(table, Request.of(Route.COPY, OTHER, "b"))).isEqualTo(SUCCESS);
     assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), null))).isEqualTo(SUCCESS);
   }
 
   @Test
+  void retryDoublesNoRowOfACopyOfManyLoads() throws Exception {
+    String table = createTableOfManyLoads(Route.COPY);
+    swapTable(table, Swap.PURGING_LARGE_SOURCE);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a"))).isEqualTo("23505");
+    assertThat(listRows(table)).doesNotHaveDuplicates();
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "b"))).isEqualTo(SUCCESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 23505", "true, 55000"})
+  void copyWithUnknownIdsRefusesEveryIdInItsDays(boolean deletesRow, String expectedState)
+      throws Exception {
+    String table = createTableOfManyLoads(Route.COPY);
+    if (deletesRow) {
+      cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
+    }
+    swapDatedRows(table);
+    List<String> rows = listRows(table);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a")))
+        .isEqualTo(expectedState);
+    assertThat(listRows(table)).isEqualTo(rows);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(SECOND), "b"))).isEqualTo(SUCCESS);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), null))).isEqualTo(SUCCESS);
+  }
+
+  @Test
   @ExpectedFailure("V17")
-  void retryDoublesNoRowOfACopyWithoutAListOfIds() throws Exception {
-    String table = swapTableOfManyLoads(false);
-    var _ = sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a"));
+  void retriedQueryDoublesNoRowOfACopyWithUnknownIds() throws Exception {
+    String table = createTableOfManyLoads(Route.QUERY);
+    swapDatedRows(table);
+    var _ = sendLoad(table, Request.of(Route.QUERY, List.of(FIRST), "a"));
     assertThat(listRows(table)).doesNotHaveDuplicates();
   }
 
-  private String swapTableOfManyLoads(boolean deletesRow) throws Exception {
+  /** Replaces {@code table} with a copy that is too small to list its load IDs. */
+  private static void swapDatedRows(String table) throws Exception {
+    cluster.executeSql(
+        "CREATE TABLE swapped WITH (time_column = 'day') AS TABLE %s LIMIT 0".formatted(table));
+    cluster.executeSql(
+        "INSERT INTO swapped SELECT * FROM %s WHERE day IS NOT NULL".formatted(table));
+    cluster.executeSql("DROP TABLE %1$s; ALTER TABLE swapped RENAME TO %1$s".formatted(table));
+    cluster.executeSql("PURGE REMOVAL " + findRemovalId(table, "drop_table"));
+  }
+
+  @Test
+  void overwriteRevivesNoRowOfACopyThatFiltersLoadsAndShiftsTimes() throws Exception {
+    String source = createTable();
     String table = createTable();
-    checkState(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a")).equals(SUCCESS));
+    for (Input input : ORIGINAL) {
+      assertThat(sendLoad(source, Request.of(Route.COPY, List.of(input), input.note)))
+          .isEqualTo(SUCCESS);
+    }
+    cluster.executeSql(
+        "INSERT INTO %s SELECT id, day - 5, note FROM %s WHERE id < 10".formatted(table, source));
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 7 WITH PURGE");
+    assertThat(overwriteDay(table, FIRST).errors()).contains("55000");
+    overwriteDay(table, OTHER.getFirst()).assertSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day - 1", "day - 20", "date_trunc('year', day - 1)::date"})
+  void retryDoublesNoRowOfACopyThatMovesTimesBack(String expression) throws Exception {
+    String table = createTable();
+    Request identified = Request.of(Route.COPY, List.of(SECOND), "a");
+    Request anonymous = Request.of(Route.COMMAND, List.of(OTHER.getLast()), null);
+    assertThat(List.of(sendLoad(table, identified), sendLoad(table, anonymous)))
+        .containsOnly(SUCCESS);
+    cluster.executeSql(
+        ("BEGIN; CREATE TABLE swapped WITH (time_column = 'day') AS SELECT id, %s AS day, note FROM %s;"
+                + " DROP TABLE %2$s; ALTER TABLE swapped RENAME TO %2$s; COMMIT")
+            .formatted(expression, table));
+    cluster.executeSql("PURGE REMOVAL " + findRemovalId(table, "drop_table"));
+    assertThat(List.of(sendLoad(table, identified), sendLoad(table, anonymous)))
+        .containsOnly("23505");
+    Input next = new Input(100, TODAY.plusDays(1), "next");
+    assertThat(sendLoad(table, Request.of(Route.COMMAND, List.of(next), null))).isEqualTo(SUCCESS);
+  }
+
+  @Test
+  void copyRefusesTheDaysOfExpiredLoadRecords() throws Exception {
+    String table = createTable();
+    for (Input input : ORIGINAL) {
+      assertThat(sendLoad(table, Request.of(Route.COPY, List.of(input), input.note)))
+          .isEqualTo(SUCCESS);
+    }
+    expireOldDay(table);
+    cluster.executeSql("DELETE FROM " + table + " WHERE id = 7 WITH PURGE");
+    CompatibilityCommands.expireLoadRecords(cluster, table, OLD_DAY);
+    swapTable(table, Swap.THROUGH_TEMPORARY_TABLE);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), FIRST.note)))
+        .isEqualTo("55000");
+    assertThat(overwriteDay(table, FIRST).errors()).contains("55000");
+    overwriteDay(table, CORRECTED).assertSuccess();
+  }
+
+  private String createTableOfManyLoads(Route firstRoute) throws Exception {
+    String table = createTable();
+    checkState(sendLoad(table, Request.of(firstRoute, List.of(FIRST), "a")).equals(SUCCESS));
     try (Connection connection = cluster.connect()) {
       for (int id = 100; id < 145; id++) {
         TestCluster.executeSql(connection, "INSERT INTO " + table + " VALUES (" + id + ")");
       }
     }
-    if (deletesRow) {
-      cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
-    }
-    swapTable(table, Swap.PURGING_LARGE_SOURCE);
     return table;
   }
 

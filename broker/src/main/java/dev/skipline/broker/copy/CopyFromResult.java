@@ -63,7 +63,8 @@ public final class CopyFromResult implements StatementResult.CopyIn {
         transaction.joinLoad(
             table,
             columns.isEmpty() && hasRows ? table.columns() : columns,
-            statement.getSettings());
+            statement.getSettings(),
+            statement.getContext());
     load.prepareInput(options, statement.getContext());
   }
 

@@ -2,8 +2,10 @@ package dev.skipline.broker.copy;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import dev.skipline.broker.definition.DefinitionExecutor;
 import dev.skipline.broker.definition.TableDefinitions;
+import dev.skipline.broker.pgcatalog.ColumnOrigin;
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.broker.statement.RunningStatement;
@@ -31,6 +33,7 @@ import dev.skipline.sql.SqlStatement;
 import dev.skipline.sql.TypeName;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -44,9 +47,23 @@ public record InsertExecutor(
     RunningStatement statement, QueryProcessor processor, Transaction transaction) {
   private static final String CREATE_TAG = "CREATE TABLE AS";
 
-  /** The stored tables that a statement reads, and its text with its parameters. */
-  private record Sources(List<Table> tables, String text) {
-    static final Sources NONE = new Sources(List.of(), "");
+  /**
+   * The stored tables that a statement reads, its text with its parameters, and the origins of its
+   * result columns.
+   */
+  private record Sources(List<Table> tables, String text, List<ColumnOrigin> origins) {
+    static final Sources NONE = new Sources(List.of(), "", List.of());
+
+    Sources withOrigins(QueryProcessor.PlannedQuery query) {
+      return new Sources(tables, text, query.origins());
+    }
+
+    /** Returns whether the time column of {@code target} gets that of a source, unchanged. */
+    boolean copiesTimes(TableSchema target, List<Column> columns) {
+      int index = Lists.transform(columns, Column::id).indexOf(target.timeColumnId());
+      return index < 0
+          || tables.stream().anyMatch(table -> origins.get(index).isTimeColumn(table.schema()));
+    }
   }
 
   /** Returns the function that binds the rows of {@code insert} with the types of their columns. */
@@ -122,19 +139,20 @@ public record InsertExecutor(
     List<Column> columns = targets.subList(0, query.columns().size());
     try (BatchCursor rows = query.openCursor()) {
       Batch first = rows.readBatch();
-      if (first == null) {
-        return appendRows(table, columns, () -> BatchCursor.of(List.of()), Sources.NONE);
-      }
       List<Integer> columnIds = columns.stream().map(Column::id).toList();
       for (Column column : table.columns()) {
-        if (column.rejectsNulls()) {
+        if (first != null && column.rejectsNulls()) {
           int index = columnIds.indexOf(column.id());
           table.checkNotNull(column, index < 0 ? null : first.getColumn(index), first.rowCount());
         }
       }
-      Iterator<Batch> checked = List.of(first).iterator();
+      Iterator<@Nullable Batch> checked = Collections.<@Nullable Batch>singleton(first).iterator();
       BatchCursor allRows = () -> checked.hasNext() ? checked.next() : rows.readBatch();
-      return appendRows(table, columns, () -> allRows, Sources.NONE);
+      long rowCount =
+          transaction.appendValues(
+              table, columns, statement.getSettings(), allRows, statement.getContext());
+      statement.addRows(rowCount);
+      return rowCount;
     }
   }
 
@@ -153,7 +171,8 @@ public record InsertExecutor(
               return value == null ? "" : "=" + TextFormat.UTC.formatValue(parameter.type(), value);
             })
             .toList();
-    return new Sources(tables, statement.createRecord(null, List.of()).text() + parameterTexts);
+    return new Sources(
+        tables, statement.createRecord(null, List.of()).text() + parameterTexts, List.of());
   }
 
   private long appendQueryRows(
@@ -164,14 +183,18 @@ public record InsertExecutor(
       Sources sources) {
     QueryProcessor.PlannedQuery query = processor.planQuery(binder, parameters);
     return appendRows(
-        table, targets.subList(0, query.columns().size()), query::openForLoad, sources);
+        table,
+        targets.subList(0, query.columns().size()),
+        query::openForLoad,
+        sources.withOrigins(query));
   }
 
   private long appendRows(
       TableSchema table, List<Column> columns, Supplier<BatchCursor> openRows, Sources sources) {
-    TableLoad load = transaction.joinLoad(table, columns, statement.getSettings());
+    TableLoad load =
+        transaction.joinLoad(table, columns, statement.getSettings(), statement.getContext());
     if (!sources.tables.isEmpty()) {
-      load.addQuery(sources.tables, sources.text);
+      load.addQuery(sources.tables, sources.text, sources.copiesTimes(table, columns));
     }
     try (BatchCursor rows = openRows.get()) {
       long rowCount = load.appendRows(rows, columns, statement.getContext());
@@ -223,13 +246,16 @@ public record InsertExecutor(
     // The provisional table has shown that the definition is valid, before the query runs.
     database.rollBackStagedChanges(database.getStagedCount() - 1);
     Sources sources = recordCopy(binder, parameters);
+    QueryProcessor.PlannedQuery query = processor.planQuery(rowBinder, parameters);
     try (SpillFile file = processor.getSpillSpace().createFile();
-        BatchCursor rows = processor.planQuery(rowBinder, parameters).openCursor()) {
+        BatchCursor rows = query.openCursor()) {
       MeasuredRows measured = new MeasuredRows(rows, targets, file);
       table = stageTable(create, columns, measured::chooseType);
       return table == null
           ? CREATE_TAG
-          : "SELECT " + appendRows(table, table.columns(), measured::openCursor, sources);
+          : "SELECT "
+              + appendRows(
+                  table, table.columns(), measured::openCursor, sources.withOrigins(query));
     }
   }
 

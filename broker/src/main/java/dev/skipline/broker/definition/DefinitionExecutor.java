@@ -47,7 +47,8 @@ public final class DefinitionExecutor {
   }
 
   public void commitChanges(QueryContext context) {
-    context.runAuthorized(requireNonNull(authorization), () -> pending.commitChange(context));
+    context.runAuthorized(
+        List.of(requireNonNull(authorization)), () -> pending.commitChange(context));
   }
 
   public static DefinitionKind classifyDefinition(SqlStatement.Definition definition) {

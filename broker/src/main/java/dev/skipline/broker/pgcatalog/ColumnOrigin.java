@@ -2,10 +2,12 @@ package dev.skipline.broker.pgcatalog;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.plan.Plan;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The {@code pg_attribute} row of the table column that a result column shows unchanged.
@@ -22,6 +24,12 @@ public record ColumnOrigin(long tableOid, int columnNumber, boolean isComputed) 
     origins.defaultReturnValue(NONE);
     collectOrigins(plan, origins);
     return plan.outputs().stream().map(output -> origins.get(output.column())).toList();
+  }
+
+  public boolean isTimeColumn(TableSchema table) {
+    return tableOid == CatalogObjects.deriveRelationOid(table.name())
+        && columnNumber <= table.columns().size()
+        && Objects.equals(table.columns().get(columnNumber - 1).id(), table.timeColumnId());
   }
 
   private static void collectOrigins(Plan plan, Int2ObjectMap<ColumnOrigin> origins) {

@@ -7,11 +7,13 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlErrors;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,23 +37,12 @@ final class PendingChanges {
   /**
    * What a rollback to a savepoint keeps.
    *
-   * @param inputCount the inputs of the pending loads
+   * @param inputCount the inputs of the pending loads that are not replayable
+   * @param replayableLoads the other pending loads; see {@link #getPosition}
    */
-  record Mark(int stagedCount, int stagedLoadCount, int inputCount) {
-    static final Mark START = new Mark(0, 0, 0);
-  }
-
-  private static final class PendingLoad {
-    final TableLoad load;
-    final TableSchema table;
-    final LoadSettings settings;
-    int inputCount;
-
-    PendingLoad(TableLoad load, TableSchema table, LoadSettings settings) {
-      this.load = load;
-      this.table = table;
-      this.settings = settings;
-    }
+  record Mark(
+      int stagedCount, int stagedLoadCount, int inputCount, List<PendingLoad> replayableLoads) {
+    static final Mark START = new Mark(0, 0, 0, List.of());
   }
 
   /**
@@ -73,6 +64,11 @@ final class PendingChanges {
   private final List<StagedLoad> stagedLoads = new ArrayList<>();
   private @Nullable Definition definition;
 
+  /** The loads, pending or not, whose saved rows a rollback may need. */
+  private final List<PendingLoad> savingLoads = new ArrayList<>();
+
+  private long position;
+
   PendingChanges(SessionDatabase database) {
     this.database = database;
   }
@@ -93,11 +89,13 @@ final class PendingChanges {
     return !loadsByTable.isEmpty();
   }
 
-  /** Returns the settings of the staged loads, and then of the pending ones. */
+  /** Returns the settings of the loads that a savepoint or staging has ended, then the others'. */
   List<LoadSettings> listLoadSettings() {
     return Stream.concat(
             stagedLoads.stream().map(StagedLoad::settings),
-            loadsByTable.values().stream().map(pending -> pending.settings))
+            loadsByTable.values().stream()
+                .sorted(Comparator.comparing(pending -> !pending.precedesSavepoint))
+                .map(pending -> pending.settings))
         .toList();
   }
 
@@ -156,7 +154,10 @@ final class PendingChanges {
       if (isSelectedTable.test(pending.table.id())) {
         int stagedCount = database.getStagedCount();
         try {
-          stageChanges(Long.MAX_VALUE, () -> pending.load.commit(context));
+          // The load adds its authorizations, which the steps of other loads must not repeat.
+          context.runAuthorized(
+              context.listAuthorizations(),
+              () -> stageChanges(Long.MAX_VALUE, () -> pending.openLoad(context).commit(context)));
         } finally {
           // A failure ends the load too, so only a rollback to a mark before it can succeed.
           stagedLoads.add(
@@ -165,44 +166,91 @@ final class PendingChanges {
                   pending.settings,
                   pending.inputCount,
                   database.getStagedCount() == stagedCount,
-                  pending.load.isRetriedInsert()));
+                  pending.isRetriedInsert()));
           loadsByTable.remove(pending.table.id());
-          pending.load.close();
+          pending.closeLoad();
         }
       }
     }
   }
 
-  /** Stages the pending loads that have no load settings, which later inputs would use again. */
-  void stageAnonymousLoads(QueryContext context) {
+  /**
+   * Stages the pending loads that a rollback to the next savepoint could not restore, except those
+   * with load settings, which later inputs would use again.
+   */
+  void prepareSavepoint(QueryContext context) {
+    // While a load with settings is pending, no rollback could undo the staging of another.
+    boolean keepsReplayable =
+        loadsByTable.values().stream().allMatch(pending -> pending.settings.values().isEmpty());
     stageLoads(
-        tableId -> requireNonNull(loadsByTable.get(tableId)).settings.values().isEmpty(), context);
+        tableId -> {
+          PendingLoad pending = requireNonNull(loadsByTable.get(tableId));
+          return pending.settings.values().isEmpty()
+              && !(keepsReplayable && pending.isReplayable());
+        },
+        context);
+    loadsByTable.values().forEach(pending -> pending.precedesSavepoint = pending.isReplayable());
   }
 
   /** Returns the pending load of {@code table} for an input that fills {@code columns}. */
-  TableLoad joinLoad(TableSchema table, List<Column> columns, LoadSettings settings) {
+  TableLoad joinLoad(
+      TableSchema table, List<Column> columns, LoadSettings settings, QueryContext context) {
+    return joinPendingLoad(table, columns, settings, false, context).openLoad(context);
+  }
+
+  /**
+   * Adds the rows of INSERT ... VALUES, and returns their count.
+   *
+   * @param hasSavepoint whether the transaction has one, and so may set one before each statement
+   */
+  long appendValues(
+      TableSchema table,
+      List<Column> columns,
+      LoadSettings settings,
+      BatchCursor rows,
+      boolean hasSavepoint,
+      QueryContext context) {
+    PendingLoad pending =
+        joinPendingLoad(
+            table, columns, settings, hasSavepoint && settings.values().isEmpty(), context);
+    TableLoad load = pending.openLoad(context);
+    SavedRows saved = pending.savedRows;
+    return saved != null && saved.getInputCount() == pending.inputCount - 1
+        ? saved.appendRows(load, rows, columns, ++position, context)
+        : load.appendRows(rows, columns, context);
+  }
+
+  private PendingLoad joinPendingLoad(
+      TableSchema table,
+      List<Column> columns,
+      LoadSettings settings,
+      boolean savesRows,
+      QueryContext context) {
     PendingLoad pending = loadsByTable.get(table.id());
+    if (pending != null
+        && pending.precedesSavepoint
+        && !(savesRows && pending.hasColumns(columns))) {
+      // As if the savepoint had ended the load.
+      stageLoads(tableId -> tableId == table.id(), context);
+      pending = null;
+    }
     if (pending == null) {
       checkNewLoad(table, settings);
       pending =
-          new PendingLoad(
-              database.beginLoad(
-                  table, settings.loadId(), List.copyOf(settings.getReplacedLoadIds())),
-              table,
-              settings);
+          new PendingLoad(database, table, settings, savesRows ? new SavedRows(context) : null);
       loadsByTable.put(table.id(), pending);
+      if (savesRows) {
+        savingLoads.add(pending);
+      }
     } else if (!pending.settings.hasSameIds(settings)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "the rows that a transaction adds to a table form one load and must have the same load ID");
-    } else if (!pending.table.columns().containsAll(columns)) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "a column of table \"%s\" was added or changed after this transaction began to add rows; repeat the transaction",
-          table.name());
+    } else if (!pending.hasColumns(columns)) {
+      throw pending.createColumnChangeError();
     }
     pending.inputCount++;
-    return pending.load;
+    return pending;
   }
 
   private void checkNewLoad(TableSchema table, LoadSettings settings) {
@@ -227,7 +275,9 @@ final class PendingChanges {
     } else if (loadsByTable.size() == 1
         && stagedLoads.isEmpty()
         && database.getStagedCount() == 0) {
-      loadVersion = OptionalLong.of(loadsByTable.values().iterator().next().load.commit(context));
+      loadVersion =
+          OptionalLong.of(
+              loadsByTable.values().iterator().next().openLoad(context).commit(context));
     } else {
       stageLoads(_ -> true, context);
       checkNotRepeated();
@@ -255,39 +305,81 @@ final class PendingChanges {
     return Stream.concat(
             stagedLoads.stream().filter(StagedLoad::isRetriedInsert).map(StagedLoad::tableId),
             loadsByTable.values().stream()
-                .filter(pending -> pending.load.isRetriedInsert())
+                .filter(PendingLoad::isRetriedInsert)
                 .map(pending -> pending.table.id()))
         .collect(Collectors.toSet());
   }
 
   /** Returns the number of COPY and INSERT statements that have joined a load. */
   int getInputCount() {
-    return stagedLoads.stream().mapToInt(StagedLoad::inputCount).sum() + countPendingInputs();
+    return stagedLoads.stream().mapToInt(StagedLoad::inputCount).sum()
+        + loadsByTable.values().stream().mapToInt(pending -> pending.inputCount).sum();
   }
 
-  private int countPendingInputs() {
-    return loadsByTable.values().stream().mapToInt(pending -> pending.inputCount).sum();
+  /** Returns what completes a {@link Mark}: the position of the latest saved input. */
+  long getPosition() {
+    return position;
   }
 
   Mark createMark() {
-    return new Mark(database.getStagedCount(), stagedLoads.size(), countPendingInputs());
+    List<PendingLoad> replayable =
+        loadsByTable.values().stream().filter(PendingLoad::isReplayable).toList();
+    return new Mark(
+        database.getStagedCount(), stagedLoads.size(), countOtherInputs(replayable), replayable);
   }
 
-  /** Discards the changes after {@code mark}, and returns the settings of the discarded loads. */
-  List<LoadSettings> rollBackChanges(Mark mark) {
-    if (mark.inputCount > 0) {
-      if (!mark.equals(createMark())) {
-        throw SqlErrors.createUnsupportedError(
-            "rolling back only some of the changes after the first input of a load with a load ID");
-      }
-      return List.of();
+  private int countOtherInputs(List<PendingLoad> replayableLoads) {
+    Set<PendingLoad> excluded = Set.copyOf(replayableLoads);
+    return loadsByTable.values().stream()
+        .filter(pending -> !excluded.contains(pending))
+        .mapToInt(pending -> pending.inputCount)
+        .sum();
+  }
+
+  /**
+   * Discards the changes after {@code mark} and {@code markPosition}, and returns the settings of
+   * the loads that lose an input.
+   */
+  List<LoadSettings> rollBackChanges(Mark mark, long markPosition) {
+    List<LoadSettings> discarded = new ArrayList<>();
+    if (mark.inputCount == 0) {
+      List<LoadSettings> settings = listLoadSettings();
+      discarded.addAll(settings.subList(mark.stagedLoadCount, settings.size()));
+      mark.replayableLoads.forEach(kept -> discarded.remove(kept.settings));
+      mark.replayableLoads.forEach(kept -> loadsByTable.remove(kept.table.id(), kept));
+      loadsByTable.values().forEach(PendingLoad::closeLoad);
+      loadsByTable.clear();
+      stagedLoads.subList(mark.stagedLoadCount, stagedLoads.size()).clear();
+      definition = null;
+      database.rollBackStagedChanges(mark.stagedCount);
+    } else if (mark.stagedCount != database.getStagedCount()
+        || mark.stagedLoadCount != stagedLoads.size()
+        || mark.inputCount != countOtherInputs(mark.replayableLoads)) {
+      throw SqlErrors.createUnsupportedError(
+          "rolling back only some of the changes after the first input of a load with a load ID");
     }
-    List<LoadSettings> settings = listLoadSettings();
-    loadsByTable.values().forEach(pending -> pending.load.close());
-    loadsByTable.clear();
-    stagedLoads.subList(mark.stagedLoadCount, stagedLoads.size()).clear();
-    definition = null;
-    database.rollBackStagedChanges(mark.stagedCount);
-    return settings.subList(mark.stagedLoadCount, settings.size());
+    for (PendingLoad kept : mark.replayableLoads) {
+      if (kept.rollBackInputs(markPosition)) {
+        discarded.add(kept.settings);
+      }
+      loadsByTable.put(kept.table.id(), kept);
+    }
+    releaseSavedRows(rows -> {
+      rows.discardLaterInputs(markPosition);
+      return rows.getInputCount() == 0;
+    });
+    return discarded;
+  }
+
+  /** Releases the selected rows of loads that have ended. */
+  void releaseSavedRows(Predicate<SavedRows> isUnneeded) {
+    savingLoads.removeIf(pending -> {
+      SavedRows rows = requireNonNull(pending.savedRows);
+      if (pending.equals(loadsByTable.get(pending.table.id())) || !isUnneeded.test(rows)) {
+        return false;
+      }
+      rows.close();
+      return true;
+    });
   }
 }

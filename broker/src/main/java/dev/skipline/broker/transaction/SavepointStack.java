@@ -5,17 +5,25 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.sql.SqlLimits;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
  * The named states of one transaction. Equal savepoints in a row take the memory of one, since
- * pgjdbc's autosave sets one before every statement and releases none.
+ * pgjdbc's autosave sets one before every statement and releases none. Savepoints that differ only
+ * in their {@linkplain PendingChanges#getPosition position} share their state, and count once
+ * toward the limit.
  */
 final class SavepointStack<S> {
-  private static final int MAX_RUN_COUNT = 1000;
+  private static final int MAX_STATE_COUNT = 1000;
 
-  private record Run<S>(String name, S state, int count) {}
+  /** {@code stateCount} counts the states up to and including that of the run. */
+  private record Run<S>(String name, S state, long position, int count, int stateCount) {
+    Run<S> withCount(int newCount) {
+      return new Run<>(name, state, position, newCount, stateCount);
+    }
+  }
 
   private final List<Run<S>> runs = new ArrayList<>();
   private int count;
@@ -24,15 +32,24 @@ final class SavepointStack<S> {
     return count;
   }
 
-  void addSavepoint(String name, S state) {
+  void addSavepoint(String name, S state, long position) {
     SqlLimits.checkCount(count + 1L, Integer.MAX_VALUE, "savepoints");
-    int repeatCount = 0;
-    if (!runs.isEmpty() && runs.getLast().name.equals(name) && runs.getLast().state.equals(state)) {
-      repeatCount = runs.removeLast().count;
+    Run<S> last = runs.isEmpty() ? null : runs.getLast();
+    if (last == null || !last.name.equals(name) || !last.state.equals(state)) {
+      int stateCount = last == null ? 1 : last.stateCount + 1;
+      SqlLimits.checkCount(stateCount, MAX_STATE_COUNT, "savepoints");
+      runs.add(new Run<>(name, state, position, 1, stateCount));
+    } else if (last.position != position) {
+      runs.add(new Run<>(last.name, last.state, position, 1, last.stateCount));
+    } else {
+      runs.set(runs.size() - 1, last.withCount(last.count + 1));
     }
-    SqlLimits.checkCount(runs.size() + 1L, MAX_RUN_COUNT, "savepoints");
-    runs.add(new Run<>(name, state, repeatCount + 1));
     count++;
+  }
+
+  /** Returns the position of the newest savepoint with {@code name}. */
+  long getPosition(String name) {
+    return runs.get(findRun(name)).position;
   }
 
   /** Returns the state of the newest savepoint with {@code name}. */
@@ -52,13 +69,20 @@ final class SavepointStack<S> {
     removeLaterSavepoints(name);
     Run<S> run = runs.removeLast();
     if (run.count > 1) {
-      runs.add(new Run<>(name, run.state, run.count - 1));
+      runs.add(run.withCount(run.count - 1));
     }
     count--;
   }
 
   void updateStates(UnaryOperator<S> update) {
-    runs.replaceAll(run -> new Run<>(run.name, update.apply(run.state), run.count));
+    IdentityHashMap<S, S> updatedStates = new IdentityHashMap<>();
+    runs.replaceAll(run ->
+        new Run<>(
+            run.name,
+            updatedStates.computeIfAbsent(run.state, update),
+            run.position,
+            run.count,
+            run.stateCount));
   }
 
   void clear() {

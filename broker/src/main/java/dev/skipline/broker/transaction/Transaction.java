@@ -12,6 +12,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.SessionDatabase;
@@ -268,8 +269,16 @@ public final class Transaction {
     // A later statement of the request must not commit it early.
     hasMetadataChange = true;
     long[] rowCount = {0};
-    database.stageChanges(
-        Long.MAX_VALUE, () -> rowCount[0] = database.deleteRows(table, deletion, context));
+    try {
+      database.stageChanges(
+          Long.MAX_VALUE, () -> rowCount[0] = database.deleteRows(table, deletion, context));
+    } catch (SqlException failure) {
+      if (failure.getState() == SqlState.UNDEFINED_TABLE) {
+        // The drop of a table conflicts with the move of its rows.
+        database.checkMove(table);
+      }
+      throw failure;
+    }
     return rowCount[0];
   }
 
@@ -329,7 +338,7 @@ public final class Transaction {
     checkAllowsSavepoints();
     changes.stageDefinition(context);
     if (hasUnstagedLoads()) {
-      changes.stageAnonymousLoads(context);
+      changes.prepareSavepoint(context);
     }
   }
 
@@ -445,11 +454,34 @@ public final class Transaction {
    * @param columns the columns that the input fills
    * @param statementSettings those that were authorized; {@code set_config} may have changed others
    */
-  public TableLoad joinLoad(TableSchema table, List<Column> columns, Settings statementSettings) {
+  public TableLoad joinLoad(
+      TableSchema table, List<Column> columns, Settings statementSettings, QueryContext context) {
+    return changes.joinLoad(table, columns, checkLoadSettings(table, statementSettings), context);
+  }
+
+  /**
+   * Like {@link #joinLoad}, and adds the {@code rows} of INSERT ... VALUES. Returns their count.
+   */
+  public long appendValues(
+      TableSchema table,
+      List<Column> columns,
+      Settings statementSettings,
+      BatchCursor rows,
+      QueryContext context) {
+    return changes.appendValues(
+        table,
+        columns,
+        checkLoadSettings(table, statementSettings),
+        rows,
+        savepoints.getCount() > 0,
+        context);
+  }
+
+  private LoadSettings checkLoadSettings(TableSchema table, Settings statementSettings) {
     LoadSettings loadSettings = LoadSettings.of(statementSettings);
     checkNotSplitBatch(table, loadSettings);
     settings.effectiveGuard.checkLoad(loadSettings);
-    return changes.joinLoad(table, columns, loadSettings);
+    return loadSettings;
   }
 
   /** The rest of a batch would lack its load settings, so a retry would add those rows again. */
@@ -508,7 +540,7 @@ public final class Transaction {
     hasMetadataChange = false;
     hasSavepointFailure = false;
     releaseSnapshot();
-    discardChanges(PendingChanges.Mark.START, LoadTargets.Mark.START);
+    discardChanges(PendingChanges.Mark.START, 0, LoadTargets.Mark.START);
   }
 
   private void releaseSnapshot() {
@@ -525,7 +557,7 @@ public final class Transaction {
     }
     status = TransactionStatus.FAILED;
     if (savepoints.getCount() == 0) {
-      discardChanges(PendingChanges.Mark.START, LoadTargets.Mark.START);
+      discardChanges(PendingChanges.Mark.START, 0, LoadTargets.Mark.START);
     }
   }
 
@@ -570,12 +602,16 @@ public final class Transaction {
             settings,
             changes.createMark(),
             loadTargets.createMark(),
-            cursors.getDeclarationCount()));
+            cursors.getDeclarationCount()),
+        changes.getPosition());
   }
 
   public void releaseSavepoint(String name) {
     checkAllowsSavepoints();
     savepoints.releaseSavepoint(name);
+    if (savepoints.getCount() == 0) {
+      changes.releaseSavedRows(_ -> true);
+    }
   }
 
   public void rollBackToSavepoint(String name) {
@@ -588,7 +624,7 @@ public final class Transaction {
     Savepoint savepoint = savepoints.getState(name);
     // The flag stays set if the changes after the savepoint cannot be discarded.
     hasSavepointFailure = true;
-    discardChanges(savepoint.changes, savepoint.targets);
+    discardChanges(savepoint.changes, savepoints.getPosition(name), savepoint.targets);
     hasSavepointFailure = false;
     savepoints.removeLaterSavepoints(name);
     cursors.closeLaterCursors(savepoint.cursorDeclarationCount);
@@ -610,9 +646,9 @@ public final class Transaction {
             saved.cursorDeclarationCount));
   }
 
-  private void discardChanges(PendingChanges.Mark mark, LoadTargets.Mark targets) {
+  private void discardChanges(PendingChanges.Mark mark, long position, LoadTargets.Mark targets) {
     insertTargets.clear();
-    List<LoadSettings> attempts = new ArrayList<>(changes.rollBackChanges(mark));
+    List<LoadSettings> attempts = new ArrayList<>(changes.rollBackChanges(mark, position));
     loadTargets.restoreMark(targets);
     List<LoadSettings> kept = changes.listLoadSettings();
     if (attemptedLoad != null) {

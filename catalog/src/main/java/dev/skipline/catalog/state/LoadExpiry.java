@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 
@@ -76,10 +77,25 @@ public final class LoadExpiry {
     return isNeeded ? load.discardFiles() : null;
   }
 
-  /** Returns whether the table with {@code loads} may have forgotten a load of {@code day}. */
-  public static boolean isExpiredDay(Map<String, LoadRecord> loads, int day) {
+  /**
+   * Returns the first and the last day for which the table with {@code loads}, or one that it has
+   * copied, may have forgotten a load; null if there is none.
+   */
+  public static @Nullable List<Integer> findExpiredDays(Map<String, LoadRecord> loads) {
     LoadRecord range = loads.get(RANGE_LOAD_ID);
-    return range != null && range.days().getFirst() <= day && day <= range.days().getLast();
+    List<Integer> days = range == null ? null : range.days();
+    for (LoadRecord load : loads.values()) {
+      LoadedFiles files = load.files();
+      if (files != null) {
+        days = SourceSummary.mergeDays(days, files.findExpiredSourceDays());
+      }
+    }
+    return days;
+  }
+
+  /** Returns whether {@code day} is within a result of {@link #findExpiredDays}. */
+  public static boolean isExpiredDay(@Nullable List<Integer> expiredDays, int day) {
+    return expiredDays != null && expiredDays.getFirst() <= day && day <= expiredDays.getLast();
   }
 
   static void applyChange(StateEditor editor, SchemaChange.ExpireLoadRecords change) {
@@ -93,6 +109,9 @@ public final class LoadExpiry {
       } else if (expiryDay.isPresent() && expiryDay.getAsInt() <= change.lastDay()) {
         days.accept(expiryDay.getAsInt());
         streamCalendarDays(load).filter(day -> day <= change.lastDay()).forEach(days);
+        LoadedFiles files = load.files();
+        List<Integer> sourceDays = files == null ? null : files.findExpiredSourceDays();
+        Stream.ofNullable(sourceDays).flatMap(List::stream).forEach(days::accept);
         LoadRecord reduced = expiry.reduceRecord(load, change.lastDay());
         loads = reduced == null ? loads.minus(load.loadId()) : loads.plus(load.loadId(), reduced);
       }

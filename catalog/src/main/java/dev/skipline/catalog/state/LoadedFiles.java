@@ -136,6 +136,13 @@ public record LoadedFiles(
                 + (long) Long.BYTES * supersededCopies.sourceTableIds.size());
   }
 
+  /** Returns the {@link SourceSummary#expiredDays} of all loads that have had its ID. */
+  @Nullable List<Integer> findExpiredSourceDays() {
+    return SourceSummary.mergeDays(
+        sourceSummary == null ? null : sourceSummary.expiredDays(),
+        supersededCopies == null ? null : supersededCopies.summary.expiredDays());
+  }
+
   int countEntries() {
     return entries.length() / ENTRY_LENGTH;
   }

@@ -1,6 +1,7 @@
 package dev.skipline.catalog.state;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param deletedEntries those of all loads with deleted rows; empty if there was no such load
  * @param firstTime the least event time of the load and its sources, in microseconds
  * @param isSelective whether the load may lack all rows of some loads of {@code entries}
+ * @param changesTimes whether its rows may have other event times than they had in the sources
+ * @param expiredDays the first and the last day of the sources' {@linkplain LoadExpiry expired load
+ *     records}; null if there was none, or if an earlier copy of them has the days
  */
 public record SourceSummary(
     @Nullable String loadKeys,
@@ -22,8 +26,11 @@ public record SourceSummary(
     @Nullable String deletedEntries,
     @Nullable Long firstTime,
     @Nullable Long lastTime,
-    boolean isSelective) {
-  public static final SourceSummary UNKNOWN = new SourceSummary(null, null, null, null, null, true);
+    boolean isSelective,
+    boolean changesTimes,
+    @Nullable List<Integer> expiredDays) {
+  public static final SourceSummary UNKNOWN =
+      new SourceSummary(null, null, null, null, null, true, false, null);
 
   /** A merged list may be longer only if one of its inputs is. */
   private static final int MAX_MERGED_LENGTH = 64 << 10;
@@ -42,7 +49,19 @@ public record SourceSummary(
             .filter(Objects::nonNull)
             .max(Long::compare)
             .orElse(null),
-        isSelective && other.isSelective);
+        isSelective && other.isSelective,
+        changesTimes || other.changesTimes,
+        mergeDays(expiredDays, other.expiredDays));
+  }
+
+  /** Returns the first and the last day of two such ranges, either of which may be null. */
+  public static @Nullable List<Integer> mergeDays(
+      @Nullable List<Integer> first, @Nullable List<Integer> second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    return List.of(
+        Math.min(first.getFirst(), second.getFirst()), Math.max(first.getLast(), second.getLast()));
   }
 
   private static @Nullable String mergeEntries(@Nullable String first, @Nullable String second) {

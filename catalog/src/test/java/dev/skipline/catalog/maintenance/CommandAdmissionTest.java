@@ -164,7 +164,7 @@ class CommandAdmissionTest {
     assertThat(loads.values()).filteredOn(load -> !load.hasExpiredFiles()).hasSizeBetween(6, 7);
     assertThat(loads).hasSizeBetween(keepsFutureRows ? 81 : 7, keepsFutureRows ? 81 : 8);
     assertThat(List.of(101, 100, 30, 21))
-        .map(age -> LoadExpiry.isExpiredDay(loads, today - age))
+        .map(age -> LoadExpiry.isExpiredDay(LoadExpiry.findExpiredDays(loads), today - age))
         .containsExactly(false, true, true, false);
 
     // Other tables take the room of expired loads, but the loads of kept days stay.

@@ -103,8 +103,8 @@ final class BufferedLoad implements TableLoad {
   }
 
   @Override
-  public void addQuery(List<Table> tables, String text) {
-    load.addQuery(tables, text);
+  public void addQuery(List<Table> tables, String text, boolean copiesTimes) {
+    load.addQuery(tables, text, copiesTimes);
   }
 
   @Override

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of {@link RevivalCheck} that concerns deleted rows, for one commit and state. */
 final class DeletedRowCheck {
-  private static final String REMEDY =
+  static final String NEW_ID_REMEDY =
       "to load it anyway, drop that load or DELETE the range, load the content under another load"
           + " ID without replacing anything, and repeat the DELETE";
 
@@ -36,6 +36,7 @@ final class DeletedRowCheck {
   private final FileMatcher matcher;
   private final CatalogState state;
   private final Commit commit;
+  private final String remedy;
   private final Commit.NewLoad load;
   private final TableSchema schema;
   private final List<LoadRecord> loads;
@@ -46,7 +47,9 @@ final class DeletedRowCheck {
   /** Rows that are present do not return, whatever was deleted from another load of their file. */
   private final Set<FileDigest> presentFiles;
 
-  DeletedRowCheck(LoadContent content, FileMatcher matcher, CatalogState state, Commit commit) {
+  DeletedRowCheck(
+      LoadContent content, FileMatcher matcher, CatalogState state, Commit commit, String remedy) {
+    this.remedy = remedy;
     this.content = content;
     this.matcher = matcher;
     this.state = state;
@@ -86,6 +89,18 @@ final class DeletedRowCheck {
       }
     }
     unknownLoads.addAll(checkCopies(SourceLoads.addSupersededCopies(compared)));
+    checkComparable(unknownLoads);
+  }
+
+  /** Throws if the new load, as a retry in a source of {@code copies}, may revive a row. */
+  void checkUnknownIds(List<LoadRecord> copies) {
+    checkComparable(
+        checkCopies(copies).stream()
+            .filter(copy -> SourceLoads.hasOlderSource(copy, schema.id()))
+            .toList());
+  }
+
+  private void checkComparable(List<LoadRecord> unknownLoads) {
     if (!unknownLoads.isEmpty()) {
       throw createRefusal(
           unknownLoads.getFirst(),
@@ -124,7 +139,7 @@ final class DeletedRowCheck {
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  private static void checkStagedFiles(Set<String> stagedKeys, LoadRecord other) {
+  private void checkStagedFiles(Set<String> stagedKeys, LoadRecord other) {
     LoadedFiles files = other.files();
     if (files == null || stagedKeys.isEmpty()) {
       return;
@@ -196,7 +211,8 @@ final class DeletedRowCheck {
         .anyMatch(file ->
             !comparesTimes
                 || (!presentFiles.contains(file)
-                    && PossibleDuplicates.mayBeInSources(file, copy, schema, isOverwrite)));
+                    && PossibleDuplicates.mayBeInSources(
+                        file.extent(), copy, schema, isOverwrite)));
   }
 
   /** A removed or expired load is no target of an overwrite, and may lack the matching entries. */
@@ -216,8 +232,11 @@ final class DeletedRowCheck {
     }
   }
 
+  /** The times of a copy that has changed them rule out no file of its sources. */
   private boolean overlapsTimes(LoadRecord other) {
-    return !isEarlier(other.origin(), load.origin()) && !isEarlier(load.origin(), other.origin());
+    SourceSummary summary = other.findSourceSummary();
+    return (summary != null && summary.changesTimes())
+        || (!isEarlier(other.origin(), load.origin()) && !isEarlier(load.origin(), other.origin()));
   }
 
   private static boolean isEarlier(@Nullable LoadOrigin first, @Nullable LoadOrigin second) {
@@ -257,7 +276,7 @@ final class DeletedRowCheck {
         };
   }
 
-  private static SqlException createRefusal(LoadRecord load, String problem) {
+  private SqlException createRefusal(LoadRecord load, String problem) {
     String subject =
         load.countDeletedRows() > 0
             ? "DELETE has removed " + load.countDeletedRows() + " rows of"
@@ -270,6 +289,6 @@ final class DeletedRowCheck {
         subject,
         load.loadId(),
         problem,
-        REMEDY);
+        remedy);
   }
 }

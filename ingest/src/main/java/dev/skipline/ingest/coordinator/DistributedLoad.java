@@ -97,6 +97,7 @@ final class DistributedLoad implements CopyLoad {
 
   private final Map<Long, Set<Long>> sourceLoadNumbers = new TreeMap<>();
   private @Nullable String queryDigest;
+  private boolean changesTimes;
   private boolean isRetry;
   private boolean hasInsertedRows;
   private boolean hasHeldRows;
@@ -183,7 +184,8 @@ final class DistributedLoad implements CopyLoad {
   }
 
   /** See {@link TableLoad#addQuery}. */
-  void addQuery(List<Table> tables, String text) {
+  void addQuery(List<Table> tables, String text, boolean copiesTimes) {
+    changesTimes |= !copiesTimes;
     for (Table table : tables) {
       Set<Long> loadNumbers =
           sourceLoadNumbers.computeIfAbsent(table.schema().id(), _ -> new HashSet<>());
@@ -556,7 +558,8 @@ final class DistributedLoad implements CopyLoad {
             hasInsertedRows,
             lastListedColumnId,
             sourceLoadNumbers,
-            queryDigest);
+            queryDigest,
+            changesTimes);
     DuplicateCheck duplicates =
         new DuplicateCheck(
             duplicatePolicy,

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastListedColumnId the greatest ID in the column list of a COPY; 0 if none has one
  * @param sourceLoadNumbers by the ID of each table that its queries have read, the loads with rows
  * @param queryDigest covers the text and parameters of those queries; null if there is none
+ * @param changesTimes whether one of them has computed the event times instead of copying them
  */
 record LoadContent(
     List<FileDigest> files,
@@ -40,7 +41,8 @@ record LoadContent(
     boolean hasInsertedRows,
     int lastListedColumnId,
     Map<Long, Set<Long>> sourceLoadNumbers,
-    @Nullable String queryDigest) {
+    @Nullable String queryDigest,
+    boolean changesTimes) {
 
   /**
    * Returns {@code digests}, and the content digest of {@code load} if it has exactly {@code files}
@@ -151,7 +153,7 @@ record LoadContent(
         load.uniqueFile(),
         loadedFiles.withQueries(
             SourceSummaries.summarizeSources(
-                state, tableId, sourceLoadNumbers, load.origin(), rows.rowCount()),
+                state, tableId, sourceLoadNumbers, changesTimes, load.origin(), rows.rowCount()),
             coverage == Coverage.ALL_FILES
                 ? LoadedFiles.formatEntry(queryDigest, rowDigest)
                 : null),

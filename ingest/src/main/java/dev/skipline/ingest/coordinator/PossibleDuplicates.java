@@ -39,8 +39,11 @@ final class PossibleDuplicates {
   private PossibleDuplicates() {}
 
   /** Returns whether {@code extent} may be that of an input whose load record has expired. */
-  static boolean hasExpiredMainDay(Map<String, LoadRecord> loads, @Nullable RowExtent extent) {
-    return extent != null && extent.hasTimes() && LoadExpiry.isExpiredDay(loads, extent.mainDay());
+  static boolean hasExpiredMainDay(
+      @Nullable List<Integer> expiredDays, @Nullable RowExtent extent) {
+    return extent != null
+        && extent.hasTimes()
+        && LoadExpiry.isExpiredDay(expiredDays, extent.mainDay());
   }
 
   /** Throws UNIQUE_VIOLATION if one of {@code files} may be in a load whose record has expired. */
@@ -51,9 +54,10 @@ final class PossibleDuplicates {
             .filter(LoadRecord::hasExpiredFiles)
             .flatMap(load -> load.days().stream())
             .collect(Collectors.toSet());
+    List<Integer> expiredDays = LoadExpiry.findExpiredDays(loads);
     for (FileDigest file : files) {
       RowExtent extent = file.extent();
-      if (hasExpiredMainDay(loads, extent)
+      if (hasExpiredMainDay(expiredDays, extent)
           || (extent != null && remainingDays.contains(extent.mainDay()))) {
         throw SqlException.of(
             SqlState.UNIQUE_VIOLATION,
@@ -97,7 +101,9 @@ final class PossibleDuplicates {
     }
     for (LoadRecord copy : sources.isComplete() ? List.<LoadRecord>of() : sources.copies()) {
       for (FileDigest file : content.files()) {
-        if (isNearDays(file, copy, schema) && !beginsAfter(file.extent(), copy, schema)) {
+        if ((isNearDays(file, copy, schema) && !beginsAfter(file.extent(), copy, schema))
+            || (requireNonNull(copy.findSourceSummary()).changesTimes()
+                && mayBeInSources(file.extent(), copy, schema, false))) {
           throw createCopyRefusal(
               file,
               "may be a file of a table that can no longer be compared, and was read by",
@@ -113,21 +119,29 @@ final class PossibleDuplicates {
         || load.days().contains(extent.hasTimes() ? extent.mainDay() : Part.NO_DAY);
   }
 
-  /** Returns whether {@code copy} may hold {@code rows}, given that a source has their load ID. */
-  static boolean mayHoldRows(LoadRecord copy, RowExtent rows, TableSchema schema) {
+  /**
+   * Returns whether {@code copy} may hold {@code rows}, if they repeat a load of a source.
+   *
+   * @param isKnownId whether a source has their load ID, so that they may be in another time zone
+   */
+  static boolean mayHoldRows(
+      LoadRecord copy, RowExtent rows, TableSchema schema, boolean isKnownId) {
+    if (requireNonNull(copy.findSourceSummary()).changesTimes()
+        && mayBeInSources(rows, copy, schema, isKnownId)) {
+      return true;
+    }
     return (hasMainDay(copy, rows) || (rows.hasTimes() && mayBeStray(rows, copy)))
         && !beginsAfter(rows, copy, schema);
   }
 
   /**
-   * Returns whether the times of {@code file} allow it to be in a source of {@code copy}, which may
-   * lack all of its rows.
+   * Returns whether the times of {@code extent} allow it to be in a source of {@code copy}, which
+   * may lack all of its rows.
    *
    * @param allowsShift whether another time zone may have moved its times by up to a day
    */
   static boolean mayBeInSources(
-      FileDigest file, LoadRecord copy, TableSchema schema, boolean allowsShift) {
-    RowExtent extent = file.extent();
+      @Nullable RowExtent extent, LoadRecord copy, TableSchema schema, boolean allowsShift) {
     SourceSummary summary = requireNonNull(copy.findSourceSummary());
     Long firstTime = summary.firstTime();
     Long lastTime = summary.lastTime();

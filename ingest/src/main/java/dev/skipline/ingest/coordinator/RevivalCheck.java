@@ -6,11 +6,11 @@ import com.google.common.base.Suppliers;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.Erasure;
+import dev.skipline.catalog.state.LoadExpiry;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.LoadedFiles.Coverage;
-import dev.skipline.catalog.state.SourceSummary;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
@@ -76,19 +76,19 @@ final class RevivalCheck {
         && (original == null || !load.matchesDigest(original.digest()))) {
       checkNotExpired(loads, commit.tableId(), rows, isReplacement);
     }
-    List<LoadRecord> copies =
-        original == null ? findCopiesOfLoad(state, commit.tableId(), load.loadId()) : List.of();
+    List<LoadRecord> candidates =
+        original == null ? listComparedLoads(state, commit.tableId()) : List.of();
+    List<LoadRecord> copies = SourceSummaries.findCopiesOfLoad(state, candidates, load.loadId());
     if (original != null || isReplacement || !copies.isEmpty()) {
-      new DeletedRowCheck(content, matcher.get(), state, commit)
+      new DeletedRowCheck(content, matcher.get(), state, commit, DeletedRowCheck.NEW_ID_REMEDY)
           .checkLoads(isReplacement || !copies.isEmpty());
-    } else if (hasLoadId) {
-      loads.values().forEach(copy -> checkUnlistedIds(state, copy));
     }
     checkNotCopied(
         table.schema(),
         copies.stream().filter(copy -> !commit.removedLoadIds().contains(copy.loadId())).toList(),
         load.loadId(),
         rows);
+    checkUnknownIds(state, commit, SourceSummaries.findCopiesOfUnknownIds(state, candidates), rows);
     if (original != null && original.hasDeletedRows()) {
       // Below that level, the new record would not show that its ID had deleted rows.
       LoadCommitter.checkUpgraded(state, "reusing the ID of a load with deleted rows");
@@ -96,40 +96,49 @@ final class RevivalCheck {
     return commit;
   }
 
-  /** Any ID may be a retry if {@code copy} lists none and a source is gone. */
-  private void checkUnlistedIds(CatalogState state, LoadRecord copy) {
-    SourceSummary summary =
-        copy.removed() || copy.rowCount() == 0 ? null : copy.findSourceSummary();
-    String entries =
-        summary == null || summary.loadKeys() != null ? null : summary.deletedEntries();
-    List<Match> matches =
-        entries == null || entries.isEmpty()
-            ? List.of()
-            : matcher.get().findEntryMatches(copy, entries);
-    if (!matches.isEmpty()
-        && !SourceLoads.findSources(state, List.of(copy)).getFirst().hasAllTables()) {
-      throw SqlException.of(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "%s had deleted rows in a table that was read by load \"%s\", whose load IDs are no longer known; %s",
-          matches.getFirst().file().name(),
-          copy.loadId(),
-          PossibleDuplicates.EXPIRY_REMEDY);
+  /**
+   * Treats the load as a retry of a load of the sources of {@code copies}, whose IDs are unknown.
+   * Their lists of files decide, or else their times.
+   */
+  private void checkUnknownIds(
+      CatalogState state, Commit commit, List<LoadRecord> copies, RowExtent rows) {
+    if (copies.isEmpty()) {
+      return;
+    }
+    new DeletedRowCheck(content, matcher.get(), state, commit, PossibleDuplicates.EXPIRY_REMEDY)
+        .checkUnknownIds(copies);
+    TableSchema schema = state.getTable(commit.tableId()).schema();
+    for (LoadRecord copy : copies) {
+      String entries = requireNonNull(copy.findSourceSummary()).entries();
+      // Otherwise the purge of a table would stop the queries that fill its summary tables.
+      boolean mayRepeatSource =
+          entries != null
+              ? !matcher.get().findEntryMatches(copy, entries).isEmpty()
+              : content.listSourceTableIds().isEmpty()
+                  && SourceLoads.hasOlderSource(copy, schema.id());
+      if (mayRepeatSource
+          && commit.overwrite() == null
+          && !commit.removedLoadIds().contains(copy.loadId())
+          && PossibleDuplicates.mayHoldRows(copy, rows, schema, false)) {
+        throw SqlException.of(
+            SqlState.UNIQUE_VIOLATION,
+            "the load may repeat one of a table that was read by the query of load \"%s\", and whose load IDs are no longer known; %s",
+            copy.loadId(),
+            PossibleDuplicates.EXPIRY_REMEDY);
+      }
     }
   }
 
-  /** Returns the copies of other tables that know {@code loadId}. */
-  private List<LoadRecord> findCopiesOfLoad(CatalogState state, long tableId, String loadId) {
+  /** Returns the loads whose sources may know the ID of the new load. */
+  private List<LoadRecord> listComparedLoads(CatalogState state, long tableId) {
     List<Long> sourceIds = content.listSourceTableIds();
     if (!hasLoadId || sourceIds.contains(tableId)) {
       return List.of();
     }
     // Queries may copy the loads of one table in turn, each under its own ID.
-    List<LoadRecord> loads =
-        state.getLoads(tableId).values().stream()
-            .filter(
-                load -> sourceIds.isEmpty() || !load.listSourceTableIds().containsAll(sourceIds))
-            .toList();
-    return SourceSummaries.findCopiesOfLoad(state, loads, loadId);
+    return state.getLoads(tableId).values().stream()
+        .filter(load -> sourceIds.isEmpty() || !load.listSourceTableIds().containsAll(sourceIds))
+        .toList();
   }
 
   /** Refuses what may be the content of a load whose record has expired. */
@@ -141,8 +150,9 @@ final class RevivalCheck {
     }
     Stream<@Nullable RowExtent> fileRows =
         isReplacement ? files.stream().map(FileDigest::extent) : Stream.of();
-    if (PossibleDuplicates.hasExpiredMainDay(loads, rows)
-        || fileRows.anyMatch(extent -> PossibleDuplicates.hasExpiredMainDay(loads, extent))) {
+    List<Integer> expiredDays = LoadExpiry.findExpiredDays(loads);
+    if (Stream.concat(Stream.of(rows), fileRows)
+        .anyMatch(extent -> PossibleDuplicates.hasExpiredMainDay(expiredDays, extent))) {
       throw SqlException.of(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the load has rows of days whose load records have expired, so it may repeat a load whose rows were removed or erased; %s",
@@ -230,7 +240,7 @@ final class RevivalCheck {
   private static void checkNotCopied(
       TableSchema schema, List<LoadRecord> copies, String loadId, RowExtent rows) {
     for (LoadRecord copy : copies) {
-      if (PossibleDuplicates.mayHoldRows(copy, rows, schema)) {
+      if (PossibleDuplicates.mayHoldRows(copy, rows, schema, true)) {
         throw SqlException.of(
             SqlState.UNIQUE_VIOLATION,
             "load ID \"%s\" was used in a table that was read by the query of load \"%s\", so this table may have its rows already; to correct them, overwrite their range under a new load ID, and to add rows, use a new load ID",

@@ -56,6 +56,14 @@ record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean ha
     return new SourceLoads(copies, sources, hasAllTables);
   }
 
+  /**
+   * Returns whether a source of {@code copy} is older than its table, which may thus have taken
+   * that source's place. A later table is a staging table.
+   */
+  static boolean hasOlderSource(LoadRecord copy, long tableId) {
+    return copy.listSourceTableIds().stream().anyMatch(sourceId -> sourceId < tableId);
+  }
+
   /** Returns whether each file of the sources has an entry in {@link #sources}. */
   boolean isComplete() {
     return hasAllTables

@@ -4,11 +4,15 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadDigests;
+import dev.skipline.catalog.state.LoadExpiry;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.SourceSummary;
+import dev.skipline.core.schema.Projection;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -33,6 +37,7 @@ final class SourceSummaries {
   private final BoundedList entries;
   private final BoundedList deletedEntries;
   private final LongSummaryStatistics times = new LongSummaryStatistics();
+  private boolean changesTimes;
 
   /** Distinct items of one length, or null once some are unknown or there are too many. */
   private static final class BoundedList {
@@ -61,8 +66,8 @@ final class SourceSummaries {
     }
   }
 
-  private SourceSummaries(long maxListLength) {
-    loadKeys = new BoundedList(KEY_LENGTH, maxListLength);
+  private SourceSummaries(long maxKeyListLength, long maxListLength) {
+    loadKeys = new BoundedList(KEY_LENGTH, maxKeyListLength);
     entries = new BoundedList(LoadedFiles.ENTRY_LENGTH, maxListLength);
     deletedEntries = new BoundedList(LoadedFiles.ENTRY_LENGTH, maxListLength);
   }
@@ -71,17 +76,35 @@ final class SourceSummaries {
    * Returns the summary for a load of {@code rowCount} rows into the table {@code tableId}.
    *
    * @param loadNumbersByTable the loads that had rows in each source when it was read
+   * @param changesTimes whether a query has computed the event times instead of copying them
    */
   static SourceSummary summarizeSources(
       CatalogState state,
       long tableId,
       Map<Long, Set<Long>> loadNumbersByTable,
+      boolean changesTimes,
       @Nullable LoadOrigin origin,
       long rowCount) {
     long minLength =
         state.getLoads(tableId).isEmpty() ? MIN_LIST_LENGTH_OF_FIRST_LOAD : MIN_LIST_LENGTH;
+    long maxLength = Math.min(MAX_LIST_LENGTH, minLength + rowCount / ROWS_PER_CHARACTER);
+    Set<Long> newSourceIds = findNewSources(state, tableId, loadNumbersByTable.keySet());
+    // Such a copy may take the place of its source, and a table has one per source at most.
+    boolean listsAllIds =
+        newSourceIds.stream()
+            .map(state::findTable)
+            .anyMatch(source ->
+                source != null
+                    && 2 * rowCount >= source.getParts(Projection.BASE_ID).getRowCount());
     SourceSummaries summary =
-        new SourceSummaries(Math.min(MAX_LIST_LENGTH, minLength + rowCount / ROWS_PER_CHARACTER));
+        new SourceSummaries(listsAllIds ? MAX_LIST_LENGTH : maxLength, maxLength);
+    summary.changesTimes = changesTimes;
+    List<Integer> expiredDays = null;
+    for (long sourceId : newSourceIds) {
+      expiredDays =
+          SourceSummary.mergeDays(
+              expiredDays, LoadExpiry.findExpiredDays(state.getLoads(sourceId)));
+    }
     summary.addTimes(origin);
     boolean isSelective = false;
     for (Map.Entry<Long, Set<Long>> source : loadNumbersByTable.entrySet()) {
@@ -112,7 +135,19 @@ final class SourceSummaries {
         summary.deletedEntries.joinItems(),
         hasTimes ? summary.times.getMin() : null,
         hasTimes ? summary.times.getMax() : null,
-        isSelective);
+        isSelective,
+        summary.changesTimes,
+        expiredDays);
+  }
+
+  /** Returns those of {@code sourceIds} from which the table has never received a row. */
+  private static Set<Long> findNewSources(CatalogState state, long tableId, Set<Long> sourceIds) {
+    Set<Long> newIds = new HashSet<>(sourceIds);
+    newIds.remove(tableId);
+    state.getLoads(tableId).values().stream()
+        .filter(load -> load.rowCount() > 0)
+        .forEach(load -> load.listSourceTableIds().forEach(newIds::remove));
+    return newIds;
   }
 
   private void addEntries(LoadRecord load, boolean includesSuperseded) {
@@ -124,6 +159,7 @@ final class SourceSummaries {
     SourceSummary sources = load.findSourceSummary();
     if (sources != null) {
       entries.addItems(sources.entries());
+      changesTimes |= sources.changesTimes();
     }
   }
 
@@ -207,6 +243,37 @@ final class SourceSummaries {
       }
     }
     return copies;
+  }
+
+  /**
+   * Returns those of {@code loads} that hold rows of a table whose load IDs are no longer known,
+   * because that table is gone and no copy has listed them.
+   */
+  static List<LoadRecord> findCopiesOfUnknownIds(CatalogState state, List<LoadRecord> loads) {
+    Map<Long, Boolean> resultsByTable = new HashMap<>();
+    return loads.stream().filter(load -> hasUnknownIds(state, load, resultsByTable)).toList();
+  }
+
+  private static boolean hasUnknownIds(
+      CatalogState state, LoadRecord copy, Map<Long, Boolean> resultsByTable) {
+    SourceSummary summary = copy.findSourceSummary();
+    if (summary == null || summary.loadKeys() != null || copy.removed() || copy.rowCount() == 0) {
+      return false;
+    }
+    for (long sourceId : copy.listSourceTableIds()) {
+      // The first value ends a cycle of copies.
+      if (resultsByTable.putIfAbsent(sourceId, false) == null) {
+        List<LoadRecord> loads = SourceLoads.findLoads(state, sourceId);
+        resultsByTable.put(
+            sourceId,
+            loads == null
+                || loads.stream().anyMatch(load -> hasUnknownIds(state, load, resultsByTable)));
+      }
+      if (resultsByTable.getOrDefault(sourceId, false)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasKey(@Nullable SourceSummary summary, String key) {

@@ -67,7 +67,8 @@ class UnrecognizedRerunTest {
 
     List<FileDigest> files = Collections.nCopies(LoadedFiles.MAX_FILE_COUNT + 1, file);
     LoadedFiles truncated =
-        new LoadContent(files, LoadedFiles.Coverage.ALL_ROWS, List.of(), false, 0, Map.of(), null)
+        new LoadContent(
+                files, LoadedFiles.Coverage.ALL_ROWS, List.of(), false, 0, Map.of(), null, false)
             .createLoadedFiles(LoadRecord.FEATURE_LEVEL);
     assertThat(isRefused(List.of(), truncated, file, SCHEMA)).isTrue();
   }

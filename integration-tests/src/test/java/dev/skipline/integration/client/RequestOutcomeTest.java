@@ -9,8 +9,10 @@ import dev.skipline.integration.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,7 +40,8 @@ class RequestOutcomeTest {
   @Test
   void autosaveCannotCommitWithoutInsertWhoseLoadFailed() throws Exception {
     try (Connection connection = openAutosaveConnection()) {
-      executeSql(connection, "INSERT INTO outcome_rows VALUES (1, 'first')");
+      // Unlike the rows of VALUES, those of a query are built at the next savepoint.
+      executeSql(connection, "INSERT INTO outcome_rows SELECT 1, 'first'");
       cluster.executeSql("DROP TABLE outcome_rows; CREATE TABLE outcome_rows (id integer)");
       assertThatThrownBy(() -> executeSql(connection, "INSERT INTO outcome_log VALUES (1)"));
       assertSqlState(() -> executeSql(connection, "INSERT INTO outcome_log VALUES (1)"), "25P02");
@@ -96,19 +99,85 @@ class RequestOutcomeTest {
         .containsExactly("1", "3");
   }
 
-  /** Each load counts toward the limit of a transaction's changes. */
+  /** Each load and each savepoint with a change would count toward a limit of 1,000. */
   @Test
-  @ExpectedFailure("N401")
   void savepointsOfDriverDoNotSplitLoad() throws Exception {
     try (Connection connection = openAutosaveConnection()) {
-      executeSql(connection, "INSERT INTO outcome_rows VALUES (1)");
-      executeSql(connection, "INSERT INTO outcome_rows VALUES (2)");
+      for (int id = 0; id < 1100; id++) {
+        executeSql(connection, "INSERT INTO outcome_rows VALUES (" + id + ")");
+      }
       connection.commit();
     }
+    assertThat(cluster.queryRows("SELECT count(DISTINCT id), count(*) FROM outcome_rows"))
+        .containsExactly("1100|1100");
     assertThat(
             cluster.queryRows(
                 "SELECT count(*) FROM system.loads WHERE table_name = 'outcome_rows'"))
         .containsExactly("1");
+  }
+
+  @Test
+  void rollbackKeepsExactlyTheRowsBeforeItsSavepoint() throws Exception {
+    long seed = Long.getLong("savepoints.seed", 1);
+    Random random = new Random(seed);
+    List<String> expectedRows = new ArrayList<>();
+    List<Integer> savedRowCounts = new ArrayList<>();
+    String query = "SELECT 0, id FROM outcome_rows UNION ALL SELECT 1, id FROM outcome_log";
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "BEGIN");
+      for (int id = 0; id < 300; id++) {
+        int tableIndex = random.nextInt(2);
+        String insert = "INSERT INTO " + (tableIndex == 0 ? "outcome_rows" : "outcome_log");
+        int choice = random.nextInt(savedRowCounts.isEmpty() ? 15 : 20);
+        if (choice < 8) {
+          executeSql(
+              connection, insert + (choice == 0 ? " SELECT %d" : " VALUES (%d)").formatted(id));
+          expectedRows.add(tableIndex + "|" + id);
+        } else if (choice == 8) {
+          // Two of these exceed the rows that a load can save.
+          executeSql(
+              connection,
+              "INSERT INTO outcome_rows VALUES (%d, repeat('x', 2500000))".formatted(id));
+          expectedRows.add("0|" + id);
+        } else if (choice == 9) {
+          assertThat(TestCluster.queryRows(connection, query))
+              .as("seed %d", seed)
+              .containsExactlyInAnyOrderElementsOf(expectedRows);
+        } else if (choice < 15) {
+          executeSql(connection, "SAVEPOINT s" + savedRowCounts.size());
+          savedRowCounts.add(expectedRows.size());
+        } else {
+          int index = Math.max(0, savedRowCounts.size() - 1 - random.nextInt(3));
+          boolean isRelease = choice < 17;
+          executeSql(connection, (isRelease ? "RELEASE s" : "ROLLBACK TO s") + index);
+          if (!isRelease) {
+            expectedRows.subList(savedRowCounts.get(index), expectedRows.size()).clear();
+          }
+          savedRowCounts.subList(isRelease ? index : index + 1, savedRowCounts.size()).clear();
+        }
+      }
+      executeSql(connection, "COMMIT");
+    }
+    assertThat(cluster.queryRows(query))
+        .as("seed %d", seed)
+        .containsExactlyInAnyOrderElementsOf(expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE outcome_log ALTER id TYPE numeric(12, 2)",
+        "DROP TABLE outcome_log; CREATE TABLE outcome_log (id integer)"
+      })
+  void rowsBeforeASavepointFailTheCommitIfTheirColumnHasChanged(String change) throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "BEGIN; SAVEPOINT a; INSERT INTO outcome_log VALUES (1); SAVEPOINT b");
+      executeSql(connection, "INSERT INTO outcome_log VALUES (2); ROLLBACK TO b");
+      cluster.executeSql(change);
+      assertSqlState(
+          () -> executeSql(connection, "COMMIT"), change.startsWith("DROP") ? "42P01" : "40001");
+    }
+    assertThat(cluster.queryRows("TABLE outcome_log")).isEmpty();
   }
 
   @Test

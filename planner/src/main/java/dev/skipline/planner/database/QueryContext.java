@@ -112,12 +112,13 @@ public final class QueryContext {
   }
 
   /**
-   * Runs {@code change} with only {@code authorization}. It may be that of an earlier statement.
+   * Runs {@code change} with only the {@code selected} authorizations, which may be those of
+   * earlier statements. Those that it adds do not outlast it.
    */
-  public void runAuthorized(Authorization authorization, Runnable change) {
+  public void runAuthorized(List<Authorization> selected, Runnable change) {
     List<Authorization> others = listAuthorizations();
     authorizations.clear();
-    authorizations.add(authorization);
+    authorizations.addAll(selected);
     try {
       change.run();
     } finally {

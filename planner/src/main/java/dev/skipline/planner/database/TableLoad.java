@@ -17,8 +17,9 @@ public interface TableLoad extends CopyLoad {
    * Records that the load's rows may be copies of rows of {@code tables}, which is not empty.
    *
    * @param text the statement that reads them, and its parameters
+   * @param copiesTimes whether the event time of each row is that of a row of one of them
    */
-  default void addQuery(List<Table> tables, String text) {}
+  default void addQuery(List<Table> tables, String text, boolean copiesTimes) {}
 
   /** After the commit, returns whether an earlier one had inserted the same rows under its ID. */
   default boolean isRetriedInsert() {
