@@ -307,3 +307,6 @@ These later rows replace earlier ones of the same ID.
 | K31 (cursors) | [fixed](bugs/K31-refused-statements.md) | SessionSemanticsTest.statementTimeoutAppliesToEachFetch | passes | none |
 | V32 | [fixed](bugs/V32-rewrites-depend-on-one-node.md) | `LoadFailoverTest`, `KnownFaultTest.temporaryTableIsIndexedAfterDrainOfDeadNode` | all three pass | pings during the slow calls of a rewrite |
 | N470 | [fixed](bugs/N470-large-group-fills-broker.md) | GroupingUnderFaultsTest (seen failing) | the tester's passes | |
+| V17 (unknown IDs, times and expired days) | [fixed](bugs/V17-erased-rows-return.md), except for retried queries and overwrites, and data of 0.2.0 | RevivalTest | see the file | A copy with unknown IDs refuses new IDs in its days |
+| N401 (limit) | [fixed](bugs/N401-odbc-commit-without-rows.md) | RequestOutcomeTest (seen failing) | none | The broker keeps inserted rows while a savepoint exists |
+| V14 (atomic batch) | [no fix is possible](bugs/V14-load-settings-outlive-failure.md) | RequestOutcomeTest (expected failure) | none | |

@@ -7,6 +7,9 @@ Found by a model, as a tester of clients.
 - **Fix.** Since [V12](V12-autosave-loses-insert.md), such a `COMMIT` is an error, so nothing is lost silently. An `INSERT … VALUES` now also evaluates and checks its first batch before it joins the load, so a refused row leaves the load usable.
 - **A second loss,** which a model found as a tester of that fix. The parser refused a whole request for an unsupported statement, so the driver's leading `SAVEPOINT` never ran, and the driver
   rolled back and began anew. Leading savepoint statements now run before such an error, as in PostgreSQL. `leadingSavepointRunsBeforeAnUnsupportedStatement` covers it; the test of an unparsed request now has its savepoint later in the request.
-- **Still open.** Without a load ID, such a transaction fails after 1,000 `INSERT` statements. With one, an `INSERT` of a query, or a later batch of a long `VALUES` list, still fails the whole transaction. A fix must keep rows on the broker across savepoints, and split them at each live savepoint when a query or their size forces a build. It was not attempted.
-- **Test.** `RequestOutcomeTest.loadWithIdContinuesAfterRefusedRow`. Before this fix, another test of that class saw the same steps end in `25P02`. `savepointsOfDriverDoNotSplitLoad` is the expected failure.
+- **The limit of 1,000.** A load cannot discard an input, so each savepoint had to build the load before it. The broker now saves up to 4 MiB of the rows of `INSERT … VALUES` that follow a savepoint, and the load continues across later ones. A rollback that removes rows closes the load, and a new one gets the saved rows before the savepoint, with the privileges of their statements. Savepoints that differ only in such rows count once.
+- **Not chosen.** Dividing the rows at each live savepoint when they are built. pgjdbc releases none, so that gives a load per statement again.
+- **Cost.** The saved rows count toward the session's memory until no savepoint is left. An error of their load appears at `COMMIT` instead of at the next savepoint.
+- **Still a limit.** Each `COPY` or `INSERT … SELECT` between savepoints is a load. With a load ID, a failed `INSERT` of a query, or a later batch of a long `VALUES` list, fails the whole transaction.
+- **Tests.** In `RequestOutcomeTest`: `loadWithIdContinuesAfterRefusedRow`; `savepointsOfDriverDoNotSplitLoad`, which was the expected failure and now has 1,100 statements; and the seeded `rollbackKeepsExactlyTheRowsBeforeItsSavepoint`. `autosaveCannotCommitWithoutInsertWhoseLoadFailed` now inserts by a query, so that its savepoint still fails.
 - **Case.** The tester's `odbc_commit_succeeds_without_acknowledged_rows`

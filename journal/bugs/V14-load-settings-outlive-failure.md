@@ -27,5 +27,7 @@ Found by a model, as a tester of clients. Another confirmed the lead about skipp
 - **Wrong guess.** The first version lasted for one transaction, like the rule above, and let a later page through.
 - **Test.** `RequestOutcomeTest.retryOfBatchInSmallPagesDoublesNoRow`, which was an expected failure.
 - **Remaining.** A batch in autocommit is not atomic, as in PostgreSQL: its first page commits before the broker can know of a second (`splitBatchCommitsAllRowsOrNone`).
+  No fix exists in the broker. Up to its Sync, the first page has the same bytes as a whole batch of that size, and the driver sends nothing more until that Sync is answered. A whole batch must be durable
+  at that answer, so the page is too. Undoing it when a second page arrives would remove acknowledged rows, and refusing it would refuse valid batches of psycopg 3 and others.
 
 **Cases.** `clients/bind_failure_keeps_load_settings`, `clients/autocommit_jdbc_batch_retry_doubles_rows`, and the tester's `skipped_insert_keeps_load_settings`.

@@ -89,5 +89,31 @@ the copy is now exempt, and the files of a query's sources are compared with the
 An erasure asks for every load whether it lacks a day, by a linear search of each part's loads. A model, as a tester, measured 0.48 s at 16,000 loads of two days and 1.46 s at 28,000,
 against a limit of 3 s. The search is now binary.
 
-**Remaining.** Nothing shows a `DELETE` in a load that 0.2.0 itself has replaced under the same ID, or the sources of a copy made before `finalize-upgrade`. A copy that both filters several loads and
-shifts their times is compared only while it is replaced or overwritten. A copy does not know the days whose load records had expired in its source. Once the sources are gone, a copy without the list of IDs accepts a plain retry under one of them, unless it lists the file as having deleted rows (`retryDoublesNoRowOfACopyWithoutAListOfIds` is an expected failure).
+## Third attempt: what a summary does not know
+
+**Cause.** Three checks read "unknown" as "new": an ID that a copy had not listed, a day whose records had expired in the source, and the times of a copy that had changed them.
+A model, as a tester, found the last on processes too: after a swap with `AT TIME ZONE` or `date_trunc`, the latest load began after the copy's last time, so its retry doubled rows.
+
+**Fix.** A copy rules a retry out only by what it has recorded.
+
+| Unknown | Rule |
+|---|---|
+| Load IDs | Any ID may be a retry. The copy's list of files decides, or else its days. The first copy of at least half of a table lists up to 43,690 IDs, so an ordinary swap keeps accepting new IDs. |
+| Times | `SourceSummary.changesTimes` is set unless the query passes a source's time column through. The sources' times then count instead of the copy's. |
+| Expired records | The first copy of a table inherits their days, as `SourceSummary.expiredDays`. |
+
+| Option | Why not |
+|---|---|
+| Refuse every ID whenever the list is missing | A staging table that has had 43 loads and is dropped would stop all loads with an ID into a table without a time column. Only a source older than the table counts. |
+| A Bloom filter of the IDs | Each false positive fails a scheduled load, for ever in a table without a time column. |
+| The long list in every copy | 114 KiB per hourly query of 13 months of loads |
+
+**Tests.** In `RevivalTest`: `retryDoublesNoRowOfACopyOfManyLoads` (the former expected failure), `copyWithUnknownIdsRefusesEveryIdInItsDays`, `retryDoublesNoRowOfACopyThatMovesTimesBack`,
+`overwriteRevivesNoRowOfACopyThatFiltersLoadsAndShiftsTimes` and `copyRefusesTheDaysOfExpiredLoadRecords`.
+
+**Cost.** Up to 512 KiB more per pair of tables. A copy with unknown IDs refuses new IDs in its days; `COPY` without an ID and overwrites still work. A cast or `UNION ALL` counts as a change of times.
+
+**Remaining.** A retried `INSERT … SELECT` is not refused by a copy with unknown IDs and files: that copy looks like a summary table's, whose scheduled queries would stop when their source is swapped
+(`retriedQueryDoublesNoRowOfACopyWithUnknownIds` is an expected failure). The same holds for a retried overwrite, which doubles nothing but removes later rows of its range.
+Nothing shows a `DELETE` in a load that 0.2.0 itself has replaced under the same ID, or the sources of a copy made before `finalize-upgrade`. Refusing those would end the daily replacement of every
+large query under its own ID, and every overwrite of an earlier release's loads.

@@ -80,9 +80,10 @@ final class PendingChanges {
         && database.getStagedCount() == 0;
   }
 
-  /** Whether the table has a pending load. */
+  /** Whether the table has a pending load that takes any kind of input. */
   boolean hasLoad(long tableId) {
-    return loadsByTable.containsKey(tableId);
+    PendingLoad pending = loadsByTable.get(tableId);
+    return pending != null && !pending.precedesSavepoint;
   }
 
   boolean hasLoads() {

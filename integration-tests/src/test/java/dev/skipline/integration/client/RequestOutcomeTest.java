@@ -134,10 +134,10 @@ class RequestOutcomeTest {
               connection, insert + (choice == 0 ? " SELECT %d" : " VALUES (%d)").formatted(id));
           expectedRows.add(tableIndex + "|" + id);
         } else if (choice == 8) {
-          // Two of these exceed the rows that a load can save.
+          // A few of these exceed the rows that a load can save.
           executeSql(
               connection,
-              "INSERT INTO outcome_rows VALUES (%d, repeat('x', 2500000))".formatted(id));
+              "INSERT INTO outcome_rows VALUES (%d, repeat('x', 1000000) || repeat('y', 1000000))".formatted(id));
           expectedRows.add("0|" + id);
         } else if (choice == 9) {
           assertThat(TestCluster.queryRows(connection, query))
@@ -166,7 +166,7 @@ class RequestOutcomeTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE outcome_log ALTER id TYPE numeric(12, 2)",
+        "ALTER TABLE outcome_log ALTER id TYPE bigint",
         "DROP TABLE outcome_log; CREATE TABLE outcome_log (id integer)"
       })
   void rowsBeforeASavepointFailTheCommitIfTheirColumnHasChanged(String change) throws Exception {
