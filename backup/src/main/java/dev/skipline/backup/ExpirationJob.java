@@ -38,7 +38,7 @@ public final class ExpirationJob {
     ObjectStore store = repository.getStore();
     Set<String> namedPrefixes;
     Result result;
-    var lock = new RepositoryLock(store, RepositoryLock.EXPIRATION_PREFIX + UUID.randomUUID());
+    RepositoryLock lock = acquireLock(store);
     try (lock) {
       // Checked before the listing, in which another expiration could still delete backups.
       boolean isOnlyExpiration = !lock.isExpirationRunning();
@@ -83,8 +83,19 @@ public final class ExpirationJob {
               deleted.size(),
               deleted.stream().mapToLong(ObjectStore.Entry::byteCount).sum());
     }
+    SpaceReserve.createReserve(store);
     VersionPurge.purgeVersions(store, lock.getKey(), namedPrefixes);
     return result;
+  }
+
+  private static RepositoryLock acquireLock(ObjectStore store) throws IOException {
+    String name = RepositoryLock.EXPIRATION_PREFIX + UUID.randomUUID();
+    try {
+      return new RepositoryLock(store, name);
+    } catch (IOException failure) {
+      SpaceReserve.releaseReserve(store, failure);
+      return new RepositoryLock(store, name);
+    }
   }
 
   private static void checkDeleted(String key, boolean exists) throws IOException {
@@ -109,12 +120,40 @@ public final class ExpirationJob {
       BackupRepository repository, List<Listing> kept, Set<String> namedPrefixes)
       throws IOException {
     ObjectStore store = repository.getStore();
-    List<ObjectStore.Entry> unnamed = new ArrayList<>(listUnnamedFiles(store, namedPrefixes));
-    if (unnamed.isEmpty()) {
-      return unnamed;
+    List<ObjectStore.Entry> deleted = new ArrayList<>();
+    List<ObjectStore.Entry> pending = listUnnamedFiles(store, namedPrefixes);
+    while (!pending.isEmpty()) {
+      List<ObjectStore.Entry> batch = pending;
+      DeletionList list;
+      try {
+        list = writeList(store, batch);
+      } catch (IOException failure) {
+        // In a full location, the first files make room for the list of the others.
+        SpaceReserve.releaseReserve(store, failure);
+        batch = pending.subList(0, Math.min(pending.size(), SpaceReserve.MAX_KEY_COUNT));
+        list = writeList(store, batch);
+      }
+      deleted.addAll(deleteListedFiles(repository, kept, namedPrefixes, batch, list));
+      pending = pending.subList(batch.size(), pending.size());
     }
-    DeletionList list =
-        DeletionList.writeList(store, unnamed.stream().map(ObjectStore.Entry::key).toList());
+    return deleted;
+  }
+
+  private static DeletionList writeList(ObjectStore store, List<ObjectStore.Entry> files)
+      throws IOException {
+    return DeletionList.writeList(store, files.stream().map(ObjectStore.Entry::key).toList());
+  }
+
+  /** Deletes and returns those of the {@code files} in {@code list} that no later backup names. */
+  private static List<ObjectStore.Entry> deleteListedFiles(
+      BackupRepository repository,
+      List<Listing> kept,
+      Set<String> namedPrefixes,
+      List<ObjectStore.Entry> files,
+      DeletionList list)
+      throws IOException {
+    ObjectStore store = repository.getStore();
+    List<ObjectStore.Entry> unnamed = new ArrayList<>(files);
     try {
       Set<String> addedPrefixes = collectAddedKeyPrefixes(repository, kept);
       unnamed.removeIf(entry -> addedPrefixes.contains(BackupRepository.getKeyPrefix(entry.key())));

@@ -1,5 +1,6 @@
 package dev.skipline.backup;
 
+import org.jspecify.annotations.Nullable;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.catalog.state.CatalogCodec;
@@ -37,6 +38,7 @@ final class PendingBackup implements AutoCloseable {
       store.deleteObject(getSummaryKey());
       throw refusal;
     }
+    SpaceReserve.createReserve(store);
     for (int attempt = 0; lock.isExpirationRunning(); attempt++) {
       if (attempt == 0) {
         listener.printNotice("waiting for a running `backup expire`");
@@ -79,6 +81,11 @@ final class PendingBackup implements AutoCloseable {
       store.deleteObject(catalogKey);
       throw new IOException("backup " + summary.name() + " was expired while it ran");
     }
+  }
+
+  /** Returns why the location currently takes no writes, or null. */
+  @Nullable IOException findLocationFailure() {
+    return lock.findRenewalFailure();
   }
 
   private String getSummaryKey() {

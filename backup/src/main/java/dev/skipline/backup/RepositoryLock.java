@@ -1,5 +1,6 @@
 package dev.skipline.backup;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -28,6 +29,7 @@ final class RepositoryLock implements AutoCloseable {
   private volatile long renewedNanos = System.nanoTime();
   private volatile long renewedMillis = System.currentTimeMillis();
   private volatile boolean hasLapsed;
+  private volatile @Nullable IOException renewalFailure;
 
   RepositoryLock(ObjectStore store, String name) throws IOException {
     this.store = store;
@@ -63,6 +65,11 @@ final class RepositoryLock implements AutoCloseable {
         store.deleteObject(entry.key());
       }
     }
+  }
+
+  /** Returns the failure of the latest renewal that has ended, if it failed. */
+  @Nullable IOException findRenewalFailure() {
+    return renewalFailure;
   }
 
   /** Throws if others may have ignored this lock at any time. */
@@ -101,8 +108,10 @@ final class RepositoryLock implements AutoCloseable {
       while (!closed.await(BackupPolicy.LOCK_RENEWAL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
         try {
           writeLock();
-        } catch (IOException _) {
+          renewalFailure = null;
+        } catch (IOException failure) {
           // The next renewal may succeed, and checkValid fails if none does.
+          renewalFailure = failure;
         }
       }
     } catch (InterruptedException _) {

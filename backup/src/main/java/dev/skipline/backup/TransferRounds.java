@@ -1,5 +1,8 @@
 package dev.skipline.backup;
 
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.io.IOException;
 import com.google.common.collect.Multimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.state.StorageNodeInfo;
@@ -22,31 +25,54 @@ import org.jspecify.annotations.Nullable;
  * job plans a further round for those that failed.
  */
 final class TransferRounds {
-  private final ClusterAccess cluster;
+  private final Duration retryTimeout;
+  private final BackupListener listener;
+  private final Supplier<@Nullable IOException> findLocationFailure;
   private final AtomicReference<@Nullable RuntimeException> fatalFailure = new AtomicReference<>();
   private volatile long progressNanos = System.nanoTime();
   private volatile String lastFailure = "no storage node is up";
   private boolean hasReportedFailure;
 
+  /** The value of {@link #progressNanos} before the current round. */
+  private long earlierProgressNanos;
+
   TransferRounds(ClusterAccess cluster) {
-    this.cluster = cluster;
+    this(cluster.retryTimeout(), cluster.listener(), () -> null);
+  }
+
+  /**
+   * @param findLocationFailure returns why this process currently cannot use the location, or null.
+   *     A node reports no progress within a file, so only this tells a hung round from a slow one.
+   */
+  TransferRounds(Duration retryTimeout, BackupListener listener, Supplier<@Nullable IOException> findLocationFailure) {
+    this.retryTimeout = retryTimeout;
+    this.listener = listener;
+    this.findLocationFailure = findLocationFailure;
   }
 
   /** Tries each file at most once. {@code transfer} fails with a {@link SqlException}. */
   void runRound(
       Multimap<StorageNodeInfo, FileId> filesByNode, BiConsumer<StorageNodeInfo, FileId> transfer) {
     Set<FileId> takenFiles = ConcurrentHashMap.newKeySet();
-    try (ExecutorService threads =
-        Executors.newThreadPerTaskExecutor(
-            Thread.ofVirtual().name("backup-transfer-", 0).factory())) {
-      filesByNode
-          .asMap()
-          .forEach((node, files) -> {
-            Queue<FileId> queue = new ConcurrentLinkedQueue<>(files);
-            for (int index = 0; index < BackupPolicy.FILES_PER_NODE; index++) {
-              threads.execute(() -> drainQueue(node, queue, takenFiles, transfer));
-            }
-          });
+    earlierProgressNanos = progressNanos;
+    ExecutorService threads =
+        Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("backup-transfer-", 0).factory());
+    filesByNode
+        .asMap()
+        .forEach((node, files) -> {
+          Queue<FileId> queue = new ConcurrentLinkedQueue<>(files);
+          for (int index = 0; index < BackupPolicy.FILES_PER_NODE; index++) {
+            threads.execute(() -> drainQueue(node, queue, takenFiles, transfer));
+          }
+        });
+    threads.shutdown();
+    while (!Uninterruptibles.awaitTerminationUninterruptibly(threads, BackupPolicy.RETRY_INTERVAL)) {
+      IOException locationFailure = findLocationFailure.get();
+      if (locationFailure != null && isOverdue()) {
+        // The running transfers are abandoned, since they may hang.
+        abortJob(SqlException.fromIoFailure("cannot write to the location", locationFailure));
+        break;
+      }
     }
     RuntimeException failure = fatalFailure.get();
     if (failure != null) {
@@ -63,17 +89,24 @@ final class TransferRounds {
     lastFailure = description;
   }
 
-  /** Waits before another round, or throws if nothing has succeeded within the retry timeout. */
+  private boolean isOverdue() {
+    return System.nanoTime() - progressNanos > retryTimeout.toNanos();
+  }
+
+  /**
+   * Waits before another round, or throws if nothing has succeeded within the retry timeout. A round
+   * with a success is always followed by another, since one hung node can use up that timeout.
+   */
   void awaitRetry(int pendingFileCount) {
     String message =
         "%d files are not transferred; the last failure was: %s"
             .formatted(pendingFileCount, lastFailure);
-    if (System.nanoTime() - progressNanos > cluster.retryTimeout().toNanos()) {
+    if (isOverdue() && progressNanos == earlierProgressNanos) {
       throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, message);
     }
     if (!hasReportedFailure) {
       hasReportedFailure = true;
-      cluster.listener().printNotice("retrying, since " + message);
+      listener.printNotice("retrying, since " + message);
     }
     Uninterruptibles.sleepUninterruptibly(BackupPolicy.RETRY_INTERVAL);
   }
@@ -96,7 +129,7 @@ final class TransferRounds {
           failureCount = 0;
         } catch (SqlException failure) {
           recordFailure("storage node " + node.id() + ": " + failure.getMessage());
-          failureCount++;
+          failureCount = isOverdue() ? BackupPolicy.MAX_CONSECUTIVE_FAILURES : failureCount + 1;
         } catch (RuntimeException failure) {
           abortJob(failure);
         }

@@ -1,5 +1,7 @@
 package dev.skipline.backup;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,13 +31,16 @@ class FaultyLocationTest extends RepositoryTestBase {
     String unwrittenKeys = "";
     String truncatedKeys = "";
     String undeletedKeys = "";
+    long capacityBytes = Long.MAX_VALUE;
     ReadFault fileFault = (content, _) -> content;
     private final AtomicInteger fileReadCount = new AtomicInteger();
 
     @Override
     public void putObject(String key, long byteCount, Supplier<InputStream> openContent)
         throws IOException {
-      if (key.matches(truncatedKeys)) {
+      if (sumBytes() + byteCount > capacityBytes) {
+        throw new IOException("No space left on device");
+      } else if (key.matches(truncatedKeys)) {
         store.writeObject(key, openContent.get().readNBytes((int) byteCount - 1));
       } else if (!key.matches(unwrittenKeys)) {
         store.putObject(key, byteCount, openContent);
@@ -143,6 +148,24 @@ class FaultyLocationTest extends RepositoryTestBase {
     faultyStore.fileFault = (content, _) -> alterByte(Arrays.copyOf(content, 500), 0);
     assertThatThrownBy(this::deleteDamagedFiles).hasMessageContaining("more than its 101 bytes");
     assertThat(verifyBackup(10)).isEmpty();
+  }
+
+  /** The list of the interrupted backup's files is larger than the reserve. */
+  @Test
+  void expirationFreesAFullLocation() throws Exception {
+    long initialBytes = sumBytes();
+    for (int index = 2; index < 5000; index++) {
+      Path path = directory.resolve(BackupRepository.getFileKey(CLUSTER_ID, describeFile(index), 0));
+      Files.write(path, createContent(index));
+    }
+    faultyStore.capacityBytes = sumBytes();
+    expireBackups(new BackupRepository(faultyStore));
+    assertThat(sumBytes()).isEqualTo(initialBytes);
+    assertThat(verifyBackup(10)).isEmpty();
+  }
+
+  private long sumBytes() throws IOException {
+    return store.listObjects("").stream().mapToLong(ObjectStore.Entry::byteCount).sum();
   }
 
   private List<String> deleteDamagedFiles() throws IOException {

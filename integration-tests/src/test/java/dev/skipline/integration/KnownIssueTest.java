@@ -6,10 +6,6 @@ import static dev.skipline.integration.KnownIssues.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import com.sun.net.httpserver.HttpServer;
-import dev.skipline.backup.store.ObjectStore;
-import dev.skipline.backup.store.StoreLocation;
-import dev.skipline.backup.store.StoreSource;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogState;
@@ -19,13 +15,9 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
-import java.io.ByteArrayInputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,33 +71,6 @@ class KnownIssueTest {
     SqlException failure = catchThrowableOfType(SqlException.class, result::getValueOrThrow);
     runSetup(() -> assertThat(failure).hasMessageContaining("does not belong to write"));
     assertThat(failure.getState()).isNotEqualTo(SqlState.SERIALIZATION_FAILURE);
-  }
-
-  @Test
-  @ExpectedFailure("V34")
-  void uploadHasTheChecksumThatObjectLockRequires() throws Exception {
-    List<String> headerNames = new CopyOnWriteArrayList<>();
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            headerNames.addAll(exchange.getRequestHeaders().keySet());
-            exchange.getRequestBody().readAllBytes();
-            exchange.sendResponseHeaders(200, -1);
-          }
-        });
-    server.start();
-    String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
-    var access = new StoreLocation.S3Access(endpoint, "us-east-1", "key", "secret", null);
-    try (ObjectStore store = StoreSource.of(new StoreLocation("s3://bucket", access)).openStore()) {
-      store.putObject("object", 1, () -> new ByteArrayInputStream(new byte[1]));
-    } finally {
-      server.stop(0);
-    }
-    assertThat(headerNames)
-        .anyMatch(name -> name.matches("(?i)content-md5|x-amz-trailer|x-amz-checksum-.*"));
   }
 
   @Test

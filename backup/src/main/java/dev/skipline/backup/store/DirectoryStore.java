@@ -49,6 +49,11 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public List<Entry> listObjects(String directoryKey) throws IOException {
+    return listObjects(directoryKey, () -> {});
+  }
+
+  @Override
+  public List<Entry> listObjects(String directoryKey, Runnable reportProgress) throws IOException {
     checkRoot();
     List<Entry> entries = new ArrayList<>();
     Files.walkFileTree(
@@ -58,6 +63,7 @@ public final class DirectoryStore implements ObjectStore {
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            reportProgress.run();
             String key = root.relativize(file).toString();
             entries.add(
                 new Entry(key, attributes.size(), attributes.lastModifiedTime().toInstant()));

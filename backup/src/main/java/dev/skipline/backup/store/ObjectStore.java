@@ -30,6 +30,11 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns all objects below {@code directoryKey}, which is empty or ends with a slash. */
   List<Entry> listObjects(String directoryKey) throws IOException;
 
+  /** Like {@link #listObjects(String)}, and may call {@code reportProgress} as it advances. */
+  default List<Entry> listObjects(String directoryKey, Runnable reportProgress) throws IOException {
+    return listObjects(directoryKey);
+  }
+
   /** Deletes the object if it exists. */
   void deleteObject(String key) throws IOException;
 
@@ -42,10 +47,16 @@ public interface ObjectStore extends AutoCloseable {
    * Returns the versions that the store keeps of the deleted objects below {@code directoryKey}.
    */
   default List<Version> listDeletedVersions(String directoryKey) throws IOException {
+    return listDeletedVersions(directoryKey, () -> {});
+  }
+
+  /** Does the same, and may call {@code reportProgress} as it advances. */
+  default List<Version> listDeletedVersions(String directoryKey, Runnable reportProgress)
+      throws IOException {
     return List.of();
   }
 
-  /** Deletes a result of {@link #listDeletedVersions} permanently. */
+  /** Deletes a result of {@link #listDeletedVersions(String)} permanently. */
   default void deleteVersion(Version version) throws IOException {
     throw new UnsupportedOperationException("the store keeps no versions");
   }

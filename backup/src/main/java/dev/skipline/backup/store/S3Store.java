@@ -1,5 +1,6 @@
 package dev.skipline.backup.store;
 
+import software.amazon.awssdk.utils.Md5Utils;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -47,6 +48,9 @@ final class S3Store implements ObjectStore {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final int MAX_SMALL_OBJECT_BYTES = 64 << 10;
+  private static final Set<Integer> TRANSIENT_STATUSES = Set.of(408, 429, 500, 502, 503, 504);
+
   private final String bucket;
 
   /** Empty, or with a final slash. */
@@ -56,6 +60,9 @@ final class S3Store implements ObjectStore {
 
   /** Whether the server has answered a deletion with a delete marker. */
   private volatile boolean isVersioned;
+
+  /** Whether an upload has succeeded only with a digest, as Object Lock requires. */
+  private volatile boolean requiresDigest;
 
   S3Store(String url, Supplier<S3Access> getAccess) {
     Matcher matcher = URL_FORMAT.matcher(url);
@@ -85,10 +92,38 @@ final class S3Store implements ObjectStore {
   @Override
   public void putObject(String key, long byteCount, Supplier<InputStream> openContent)
       throws IOException {
+    // The digest costs a second read. A refusal of a large body can look like a lost connection.
+    boolean isLarge = byteCount > MAX_SMALL_OBJECT_BYTES;
+    if (isLarge && !requiresDigest) {
+      try {
+        sendObject(key, byteCount, openContent, null);
+        return;
+      } catch (IOException failure) {
+        if (failure instanceof TransientStoreException error && error.isFromServer()) {
+          throw failure;
+        }
+      }
+    }
+    sendObject(key, byteCount, openContent, computeDigest(openContent));
+    requiresDigest = requiresDigest || isLarge;
+  }
+
+  private void sendObject(
+      String key, long byteCount, Supplier<InputStream> openContent, @Nullable String digest)
+      throws IOException {
     RequestBody body =
         RequestBody.fromContentProvider(openContent::get, byteCount, "application/octet-stream");
     callServer(
-        key, () -> client.putObject(request -> request.bucket(bucket).key(prefix + key), body));
+        key,
+        () ->
+            client.putObject(
+                request -> request.bucket(bucket).key(prefix + key).contentMD5(digest), body));
+  }
+
+  private static String computeDigest(Supplier<InputStream> openContent) throws IOException {
+    try (InputStream input = openContent.get()) {
+      return Md5Utils.md5AsBase64(input);
+    }
   }
 
   @Override
@@ -99,6 +134,11 @@ final class S3Store implements ObjectStore {
 
   @Override
   public List<Entry> listObjects(String directoryKey) throws IOException {
+    return listObjects(directoryKey, () -> {});
+  }
+
+  @Override
+  public List<Entry> listObjects(String directoryKey, Runnable reportProgress) throws IOException {
     return callServer(
         directoryKey,
         () ->
@@ -108,6 +148,7 @@ final class S3Store implements ObjectStore {
                 .stream()
                 .flatMap(page -> {
                   checkPage(page.isTruncated(), page.nextContinuationToken());
+                  reportProgress.run();
                   return page.contents().stream();
                 })
                 .filter(object -> !object.key().endsWith("/"))
@@ -135,7 +176,7 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public List<Version> listDeletedVersions(String directoryKey) throws IOException {
+  public List<Version> listDeletedVersions(String directoryKey, Runnable reportProgress) throws IOException {
     List<ListObjectVersionsResponse> pages =
         callServer(
             directoryKey,
@@ -145,6 +186,7 @@ final class S3Store implements ObjectStore {
                         request -> request.bucket(bucket).prefix(prefix + directoryKey))
                     .stream()
                     .peek(page -> checkPage(page.isTruncated(), page.nextKeyMarker()))
+                    .peek(_ -> reportProgress.run())
                     .toList());
     List<Version> versions = new ArrayList<>();
     Set<String> deletedKeys = new HashSet<>();
@@ -197,17 +239,23 @@ final class S3Store implements ObjectStore {
       throw new NoSuchFileException(getUrl(key));
     } catch (S3Exception failure) {
       // The server's own message may quote the access key.
-      throw new IOException(
+      String errorCode = requireNonNullElse(failure.awsErrorDetails().errorCode(), "no error code");
+      String message =
           "%s: the server answered with status %d (%s)"
-              .formatted(
-                  getUrl(key),
-                  failure.statusCode(),
-                  requireNonNullElse(failure.awsErrorDetails().errorCode(), "no error code")));
+              .formatted(getUrl(key), failure.statusCode(), errorCode);
+      throw TRANSIENT_STATUSES.contains(failure.statusCode())
+              || failure.isThrottlingException()
+              || errorCode.equals("RequestTimeout")
+          ? new TransientStoreException(message, true, null)
+          : new IOException(message);
     } catch (SdkException | UncheckedIOException failure) {
       if (Throwables.getRootCause(failure) instanceof SqlException contentFailure) {
         throw contentFailure;
       }
-      throw new IOException(getUrl(key) + ": " + failure.getMessage(), failure);
+      String message = getUrl(key) + ": " + failure.getMessage();
+      throw Throwables.getRootCause(failure) instanceof IOException
+          ? new TransientStoreException(message, false, failure)
+          : new IOException(message, failure);
     }
   }
 

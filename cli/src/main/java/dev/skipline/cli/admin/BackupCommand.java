@@ -1,5 +1,6 @@
 package dev.skipline.cli.admin;
 
+import dev.skipline.backup.store.RetryingStore;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.skipline.backup.BackupContents;
@@ -64,9 +65,12 @@ public final class BackupCommand {
     @Option(
         names = "--retry-seconds",
         paramLabel = "N",
-        defaultValue = "300",
         description = "Fails after this long without progress. Default: ${DEFAULT-VALUE}.")
-    int retrySeconds;
+    int retrySeconds = 300;
+
+    private ObjectStore openStore(StoreSource source) {
+      return new RetryingStore(source.openStore(), Duration.ofSeconds(retrySeconds));
+    }
 
     private <T> T runJob(
         AdminTarget.Choice target, StoreSource source, BackupProgress progress, Job<T> job)
@@ -101,7 +105,7 @@ public final class BackupCommand {
     checkArgument(bytesPerSecond > 0, "--node-rate must be positive, not %s", nodeRate);
     StoreSource source = location.parseSource();
     source.createDirectory();
-    try (ObjectStore store = source.openStore();
+    try (ObjectStore store = transfer.openStore(source);
         BackupProgress progress = new BackupProgress("copied")) {
       BackupJob.Result result =
           transfer.runJob(
@@ -126,7 +130,7 @@ public final class BackupCommand {
 
   @Command(name = "list", description = "Lists the backups, oldest first.")
   void listBackups(@Mixin Location location) throws IOException {
-    try (ObjectStore store = location.parseSource().openStore()) {
+    try (ObjectStore store = new Transfer().openStore(location.parseSource())) {
       List<Listing> backups = new BackupRepository(store).listCheckedBackups();
       printRow("NAME", "STATE", "VERSION", "TABLES", "ROWS", "FILES", "BYTES", "ERASED_ROWS");
       for (Listing backup : backups) {
@@ -163,7 +167,7 @@ public final class BackupCommand {
           boolean deletesDamaged)
       throws IOException, InterruptedException {
     StoreSource source = location.parseSource();
-    try (ObjectStore store = source.openStore();
+    try (ObjectStore store = transfer.openStore(source);
         BackupProgress progress = new BackupProgress("read")) {
       BackupRepository repository = new BackupRepository(store);
       BackupContents contents = repository.readContents(repository.selectBackup(name).name());
@@ -211,7 +215,7 @@ public final class BackupCommand {
             Objects.requireNonNullElse(names, List.of()),
             keptCount,
             keptDays == null ? null : Instant.now().minus(Duration.ofDays(keptDays)));
-    try (ObjectStore store = location.parseSource().openStore();
+    try (ObjectStore store = new Transfer().openStore(location.parseSource());
         BackupProgress progress = new BackupProgress("deleted")) {
       ExpirationJob.Result result =
           ExpirationJob.expireBackups(new BackupRepository(store), selection);
@@ -247,7 +251,7 @@ public final class BackupCommand {
             : new RestoreJob.TableSelection(
                 RelationName.parse(table), newName == null ? null : RelationName.parse(newName));
     StoreSource source = location.parseSource();
-    try (ObjectStore store = source.openStore();
+    try (ObjectStore store = transfer.openStore(source);
         BackupProgress progress = new BackupProgress("restored")) {
       BackupRepository repository = new BackupRepository(store);
       Listing backup = repository.selectBackup(name);
