@@ -69,10 +69,10 @@ class RollingUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure("V35")
-  void emptyCatalogOfTheNextBuildRecognizesOldStorageNodes() throws Exception {
-    KnownIssues.runSetup(this::compileNextBuild);
+  void emptyCatalogOfTheNextBuildIsRestoredFromOldStorageNodes() throws Exception {
+    compileNextBuild();
     try (TestCluster started = TestCluster.startWithSingleMember(1, 1)) {
+      cluster = started;
       started.executeSql("CREATE TABLE kept AS SELECT 1 AS id");
       started.killAllNodes();
       TestCluster.deleteRecursively(started.getDataDirectory("catalog-1"));
@@ -86,13 +86,16 @@ class RollingUpgradeTest {
 
       StorageFaults faults = new StorageFaults(started);
       String refusal = "upgrade the older one";
-      KnownIssues.runSetup(() ->
-          StorageFaults.waitUntil(
-              "the storage node has called the catalog",
-              () ->
-                  faults.readLog("storage-1").contains(refusal)
-                      || faults.readLog("catalog-1").contains("an earlier cluster's data")));
+      StorageFaults.waitUntil(
+          "the storage node has called the catalog",
+          () ->
+              faults.readLog("storage-1").contains(refusal)
+                  || faults.readLog("catalog-1").contains("an earlier cluster's data"));
       assertThat(faults.readLog("storage-1").lines()).noneMatch(line -> line.contains(refusal));
+
+      runNextBuild("admin", "restore").assertSuccess();
+      started.startAllNodes();
+      assertThat(started.queryRows("SELECT id FROM kept")).containsExactly("1");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.rpc;
 
+import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -53,6 +54,8 @@ public final class RpcServer implements AutoCloseable {
   private final Set<String> unrestrictedMethodNames = ConcurrentHashMap.newKeySet();
   private volatile Supplier<String> getIncarnationId = () -> "";
   private volatile IntSupplier getFeatureLevel = () -> 0;
+  private volatile BooleanSupplier isLevelProvisional = () -> false;
+  private volatile @Nullable RpcMethod<?, ?> olderCallerMethod;
 
   public RpcServer(ClusterSecret secret) {
     this(secret, Runtime.getRuntime().maxMemory());
@@ -73,8 +76,35 @@ public final class RpcServer implements AutoCloseable {
     getFeatureLevel = source;
   }
 
+  /**
+   * While {@code isProvisional}, a restore may still lower the feature level. Nodes below it may
+   * then connect, but call only {@code method} until it is lowered. The supplier must not block.
+   */
+  public void allowOlderCallers(RpcMethod<?, ?> method, BooleanSupplier isProvisional) {
+    olderCallerMethod = method;
+    isLevelProvisional = isProvisional;
+  }
+
   ProtocolVersion getProtocolVersion() {
-    return ProtocolVersion.SUPPORTED.restrictTo(getFeatureLevel.getAsInt());
+    return isLevelProvisional.getAsBoolean()
+        ? ProtocolVersion.SUPPORTED
+        : ProtocolVersion.SUPPORTED.restrictTo(getFeatureLevel.getAsInt());
+  }
+
+  boolean isBelowFeatureLevel(int protocolVersion) {
+    return protocolVersion < getFeatureLevel.getAsInt();
+  }
+
+  /** Checks the call of a node that connected by {@link #allowOlderCallers}. */
+  void checkOlderCaller(RpcMethod<?, ?> method, int protocolVersion) {
+    if (isBelowFeatureLevel(protocolVersion)
+        && !(isLevelProvisional.getAsBoolean() && method.equals(olderCallerMethod))) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "the catalog was created with feature level %d, above the caller's protocol version %d; run `skipline admin restore` if the catalog has lost its disks, and otherwise upgrade the caller",
+          getFeatureLevel.getAsInt(),
+          protocolVersion);
+    }
   }
 
   /**

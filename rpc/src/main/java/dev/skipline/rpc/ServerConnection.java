@@ -67,6 +67,9 @@ final class ServerConnection extends FrameHandler {
   private @Nullable String versionMismatch;
   private volatile String callerIncarnationId = "";
 
+  /** The caller's protocol version if it was below the feature level when it connected, or 0. */
+  private volatile int olderCallerVersion;
+
   ServerConnection(
       RpcServer server, TaskAdmission admission, EventLoops eventLoops, Channel channel) {
     this.server = server;
@@ -126,7 +129,9 @@ final class ServerConnection extends FrameHandler {
     if (!isVersionChecked) {
       isVersionChecked = true;
       versionMismatch = server.getProtocolVersion().findMismatch(frame);
-      acceptsUsageReports = ProtocolVersion.decodeVersions(frame).latest() >= Frame.USAGE_VERSION;
+      int callerVersion = ProtocolVersion.decodeVersions(frame).latest();
+      acceptsUsageReports = callerVersion >= Frame.USAGE_VERSION;
+      olderCallerVersion = server.isBelowFeatureLevel(callerVersion) ? callerVersion : 0;
       if (frame.type() == Frame.HELLO) {
         answerHello(TrafficClass.fromHello(frame));
         return;
@@ -289,6 +294,9 @@ final class ServerConnection extends FrameHandler {
     RpcMethod<Q, R> method = registration.method();
     if (call.end.isDone()) {
       return;
+    }
+    if (olderCallerVersion != 0) {
+      server.checkOlderCaller(method, olderCallerVersion);
     }
     server.checkIncarnation(method, callerIncarnationId);
     if (registration.isTask() && !call.hasTaskHeader) {

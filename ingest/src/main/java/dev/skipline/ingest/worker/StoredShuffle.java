@@ -1,5 +1,6 @@
 package dev.skipline.ingest.worker;
 
+import dev.skipline.core.error.SqlState;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.skipline.catalog.files.FileClient;
@@ -244,7 +245,9 @@ public final class StoredShuffle {
           throw failure;
         }
         job.checkOpen();
-        new FileClient(job.getClient()).reportSuspectedFile(node.address(), segment.file().id());
+        if (failure.getState() != SqlState.DISK_FULL) {
+          new FileClient(job.getClient()).reportSuspectedFile(node.address(), segment.file().id());
+        }
         reason = ": " + failure.getMessage();
       }
     }
@@ -253,7 +256,8 @@ public final class StoredShuffle {
             "no replica of segment "
                 + segment.file().id()
                 + " can be read (see system.missing_files)"
-                + reason));
+                + reason,
+            replicas));
   }
 
   /** Releases {@code node}. */

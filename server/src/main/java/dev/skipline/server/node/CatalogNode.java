@@ -76,6 +76,9 @@ public final class CatalogNode implements AutoCloseable {
     raft = new RaftSupervisor(config, server, rpc);
     rpc.setIncarnationSource(() -> raft.getMember().getAppliedLog().state().getIncarnationId());
     server.setFeatureLevelSource(() -> raft.getMember().getAppliedLog().state().featureLevel());
+    // An empty catalog may replace that of a cluster whose upgrade is not finalized.
+    server.allowOlderCallers(
+        MarkerProtocol.ANNOUNCE, () -> raft.getMember().getAppliedLog().state().isUnused());
     server.register(
         MarkerProtocol.ANNOUNCE,
         announcement -> CompletableFuture.completedFuture(handleAnnouncement(announcement)));
