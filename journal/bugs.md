@@ -293,8 +293,19 @@ These later rows replace earlier ones of the same ID.
 | V37 (limits) | partly fixed: [long statements filled the limits](bugs/V37-long-statements-fill-limits.md) | `ScanExecutorTest`, `TaskAdmissionTest`, `MemoryQueueTest`, `AdmissionTest` | none | Under sustained overload, some long statements are refused after 2 s that would have ended in time |
 | V37 (erasure), L4 | partly fixed: [a DELETE discarded learned parts](bugs/V37-L4-delete-discards-learned-parts.md) | `LearningTest.deletesAndErasuresKeepLearnedPartsCurrent`, `DeletionEditorTest` | none | A `DELETE` takes as long as the builds of its days' learned rollups |
 | V36 | [fixed](bugs/V36-full-disks.md) | FullDiskTest (seen failing), SqlExceptionTest | delete_on_full_disks_reports_retryable_error and statements_fill_disks_before_load pass | large statements fail up to 2 GiB earlier |
+| V34 | [fixed](bugs/V34-backups-on-faulty-locations.md) | S3StoreTest, TransferRoundsTest, FaultyLocationTest | its four pass | 256 KiB per location; two reads per file under Object Lock |
+| V35 | [fixed](bugs/V35-catalog-loss-during-upgrade.md) | RollingUpgradeTest (seen failing) | passes | none |
 | L5 | [fixed](bugs/L5-learned-data-on-shared-disk.md) | FullDiskTest (seen failing) | none | a local cluster learns less on a small disk |
 | N301 (reopened) | [fixed](bugs/N301-cost-reveals-hidden-rows.md) | AccessControlTest (seen failing) | the tester's passes | other tables of such a statement count in full |
 | V45 | [fixed](bugs/V45-console.md) | ConsoleTest (seen failing) | none | no automatic closing parentheses |
 | N415 | [fixed](bugs/N415-row-limit-reveals-masked-value.md) | AccessControlTest (seen failing) | see the file | the row limit ignores more views |
+| V31 (invariants, background commits) | [fixed](bugs/V31-lone-transaction-conflicts.md) from feature level 6 | CatalogStateTest, ConflictTest | none | Retention waits for a transaction that has reserved a load of an expired day |
+| N406 | [fixed](bugs/N406-node-restart-fails-waiting-shard.md) | KnownFaultTest | not rerun | |
+| N413 | [fixed](bugs/N413-shard-of-removed-load-waits.md) | LoadOutcomeTest | not rerun | The refusal takes 20 s |
+| V3 (shards) | [fixed](bugs/V3-rename-splits-load.md) unless a shard's write begins between the lookup and the swap | NameResolutionTest (seen failing) | none | Up to three more small calls per waiting shard |
+| V42 | [fixed](bugs/V42-inferred-types-and-names.md) | WriteDifferentialTest, DeleteTest, NamespaceClientTest, syntax.sql | 6 pass | computed `numeric` columns of CREATE TABLE AS have 38 digits |
+| V43 | [fixed](bugs/V43-pg-dump-archives-and-views.md) | NamespaceClientTest.restoresViewsFromAnArchive | 2 pass | none |
+| V46 | [fixed](bugs/V46-small-refusals.md) | NamespaceClientTest, SessionSemanticsTest | none | none |
+| K31 (cursors) | [fixed](bugs/K31-refused-statements.md) | SessionSemanticsTest.statementTimeoutAppliesToEachFetch | passes | none |
 | V32 | [fixed](bugs/V32-rewrites-depend-on-one-node.md) | `LoadFailoverTest`, `KnownFaultTest.temporaryTableIsIndexedAfterDrainOfDeadNode` | all three pass | pings during the slow calls of a rewrite |
+| N470 | [fixed](bugs/N470-large-group-fills-broker.md) | GroupingUnderFaultsTest (seen failing) | the tester's passes | |
