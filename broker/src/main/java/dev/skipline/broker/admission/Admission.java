@@ -49,6 +49,9 @@ public final class Admission {
 
   private static final int STARVATION_CPU_FACTOR = 20;
 
+  /** From this CPU time per node, a statement without a predicted rest counts as nearly done. */
+  private static final long MIN_UNPREDICTED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** Refusing starved statements pauses the refusals of arrivals, so these count for longer. */
   private static final long STARVATION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -114,7 +117,7 @@ public final class Admission {
         throw refusal;
       }
     }
-    cancelIfStarved(context, 0);
+    cancelIfStarved(work, 0);
     context.checkCancellation();
     Permit memoryPermit = memory.acquirePermit(context, cost, cluster);
     context.addExpectedNanos(work.expectedCpuNanos);
@@ -147,7 +150,7 @@ public final class Admission {
     if (refusal != null) {
       work.context.cancel(refusal);
     } else {
-      cancelIfStarved(work.context, waitNanos);
+      cancelIfStarved(work, waitNanos);
     }
   }
 
@@ -155,11 +158,13 @@ public final class Admission {
    * Sizes can be wrong or unknown, so the cutoffs alone bound no wait. The wait for an identical
    * statement counts too, or each successor of a refused one would wait anew.
    */
-  private void cancelIfStarved(QueryContext context, long nodeWaitNanos) {
+  private void cancelIfStarved(Work work, long nodeWaitNanos) {
+    QueryContext context = work.context;
     if (System.nanoTime() - refusalNanos >= STARVATION_EXPIRY_NANOS
         || permitGroups.count(context.getAccount().getGroup()) <= MAX_PERMITS_PER_GROUP
         || context.isNarrow()
-        || context.hasReturnedRows()) {
+        || context.hasReturnedRows()
+        || work.isCommitted()) {
       return;
     }
     long waitNanos =
@@ -180,13 +185,26 @@ public final class Admission {
       long expectedCpuNanos,
       long expectedDiskNanos,
       boolean arrivedDuringOverload) {
+    long estimateCpuNanos() {
+      return Math.max(expectedCpuNanos, context.getProjectedNanos());
+    }
+
+    /** Returns whether the statement has had the part of its size after which it is finished. */
+    boolean isCommitted() {
+      long usedNanos = context.getUsedNanos();
+      long cpuNanos = estimateCpuNanos();
+      return cpuNanos > usedNanos
+          ? cpuNanos <= COMMITTED_DIVISOR * usedNanos
+          : usedNanos >= MIN_UNPREDICTED_NANOS;
+    }
+
     /** {@code usage} is that of one request. */
     @Nullable SqlException findRefusal(TaskUsage usage, ClusterLoad cluster) {
       if (!cluster.isOverloaded() || context.hasReturnedRows()) {
         return null;
       }
       long usedNanos = context.getUsedNanos();
-      long cpuNanos = Math.max(expectedCpuNanos, context.getProjectedNanos());
+      long cpuNanos = estimateCpuNanos();
       long sizeNanos = context.isNarrow() ? cpuNanos / TaskContext.NARROW_SIZE_DIVISOR : cpuNanos;
       long wallNanos = cpuNanos / cluster.getCoresPerNode();
       if (cpuNanos > COMMITTED_DIVISOR * usedNanos

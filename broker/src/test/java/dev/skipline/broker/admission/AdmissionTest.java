@@ -179,6 +179,21 @@ class AdmissionTest {
   }
 
   @Test
+  void starvedStatementThatHasDoneAQuarterOfItsWorkIsFinished() {
+    QueryContext advanced = startStatement(UNKNOWN_SCAN);
+    QueryContext begun = startStatement(UNKNOWN_SCAN);
+    for (int index = 0; index < Admission.MAX_PERMITS_PER_GROUP; index++) {
+      startStatement(UNKNOWN_SCAN);
+    }
+    load = OVERLOADED;
+    assertRefused(() -> startStatement(LONG_SCAN));
+    reportUsage(advanced, SECOND / 10, 3 * SECOND / 10, 9 * SECOND);
+    reportUsage(begun, SECOND / 10, 4 * SECOND / 10, 9 * SECOND);
+    advanced.checkCancellation();
+    assertRefused(begun::checkCancellation);
+  }
+
+  @Test
   void statementWithProgressOrRowsOrTimeLeftIsFinished() {
     QueryContext advanced = startStatement(LONG_SCAN);
     QueryContext export = startStatement(LONG_SCAN);

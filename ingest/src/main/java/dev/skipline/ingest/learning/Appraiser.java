@@ -40,6 +40,11 @@ record Appraiser(
         repaidShare);
   }
 
+  Appraiser withHalvedPrices() {
+    return new Appraiser(
+        rowCounts, thresholdNanos / 2, maxBytes, isRejected, byteNanos / 2, repaidShare / 2);
+  }
+
   Appraiser withRepaidShare(double share) {
     return new Appraiser(rowCounts, thresholdNanos, maxBytes, isRejected, byteNanos, share);
   }

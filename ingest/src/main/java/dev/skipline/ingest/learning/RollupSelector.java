@@ -85,6 +85,7 @@ final class RollupSelector {
 
   private final Table table;
   private final RowSample sample;
+  private final Collection<TemplateUsage> usages;
   private final DemandItems items = new DemandItems();
   private final List<Demand> demands = new ArrayList<>();
   private final List<Existing> existingRollups = new ArrayList<>();
@@ -95,6 +96,7 @@ final class RollupSelector {
   private RollupSelector(Table table, RowSample sample, Collection<TemplateUsage> usages) {
     this.table = table;
     this.sample = sample;
+    this.usages = usages;
     for (TemplateUsage usage : usages) {
       if (streamComputedInputs(usage).allMatch(sample::hasValues)) {
         demands.add(new Demand(usage, items));
@@ -150,16 +152,12 @@ final class RollupSelector {
   }
 
   private Selection selectCandidates(Appraiser unpriced, Capacity capacity) {
-    Footprint.listFootprints(table, unpriced.rowCounts()).forEach(this::addExistingRollup);
+    List<Footprint> footprints = Footprint.listFootprints(table, unpriced.rowCounts());
+    footprints.forEach(this::addExistingRollup);
     Map<Integer, Double> savedNanosById = new HashMap<>();
     existingRollups.forEach(existing -> savedNanosById.put(existing.footprint.learned().id(), 0.0));
     demands.forEach(demand -> demand.addMarginalSavings(savedNanosById));
-    demands.removeIf(demand -> computeBestSaving(demand) == 0);
-    double scarcityNanos =
-        SCARCITY_FACTOR * demands.stream().mapToDouble(this::computeBestSaving).sum();
-    Appraiser appraiser =
-        unpriced.withPrices(
-            scarcityNanos / Math.max(1, capacity.byteCount), scarcityNanos / capacity.entryCount);
+    Appraiser appraiser = priceCapacity(unpriced, capacity);
     List<Option> options = new ArrayList<>();
     for (Existing existing : existingRollups) {
       if (existing.footprint.isBuilt()) {
@@ -177,7 +175,23 @@ final class RollupSelector {
       }
       selected.add(best);
     }
-    return new Selection(selected, savedNanosById, findRedundant(savedNanosById, appraiser));
+    LearnedProjection redundant =
+        existingRollups.stream()
+            .filter(existing -> isReplaceable(existing, savedNanosById, appraiser))
+            .filter(existing -> !isChosenAgain(existing, footprints, unpriced, capacity))
+            .map(existing -> existing.footprint.learned())
+            .findFirst()
+            .orElse(null);
+    return new Selection(selected, savedNanosById, redundant);
+  }
+
+  /** Removes the demands that no rollup could lower, and derives the prices from the others. */
+  private Appraiser priceCapacity(Appraiser unpriced, Capacity capacity) {
+    demands.removeIf(demand -> computeBestSaving(demand) == 0);
+    double scarcityNanos =
+        SCARCITY_FACTOR * demands.stream().mapToDouble(this::computeBestSaving).sum();
+    return unpriced.withPrices(
+        scarcityNanos / Math.max(1, capacity.byteCount), scarcityNanos / capacity.entryCount);
   }
 
   private void addExistingRollup(Footprint footprint) {
@@ -368,24 +382,38 @@ final class RollupSelector {
         .appraiseTemplate(design.template, option.extended, savings.nanosByClass, costs);
   }
 
-  private @Nullable LearnedProjection findRedundant(
-      Map<Integer, Double> savedNanosById, Appraiser appraiser) {
-    for (Existing existing : existingRollups) {
-      LearnedProjection learned = existing.footprint.learned();
-      // Half of the price, so that a dropped rollup is not chosen again.
-      if (learned.mode() == LearnedProjection.Mode.AUTOMATIC
-          && 2 * savedNanosById.getOrDefault(learned.id(), 0.0)
-              < appraiser.thresholdNanos()
-                  + appraiser.computePrice(0, (double) existing.footprint.byteCount())
-          && existingRollups.stream()
-              .anyMatch(other ->
-                  other.footprint.learned().id() != learned.id()
-                      && other.footprint.isBuilt()
-                      && other.footprint.learned().dayCount() >= learned.dayCount()
-                      && other.design.canReplace(existing.design.template))) {
-        return learned;
-      }
+  /** Whether another built rollup serves all its queries nearly as cheaply. */
+  private boolean isReplaceable(
+      Existing existing, Map<Integer, Double> savedNanosById, Appraiser appraiser) {
+    LearnedProjection learned = existing.footprint.learned();
+    return learned.mode() == LearnedProjection.Mode.AUTOMATIC
+        && 2 * savedNanosById.getOrDefault(learned.id(), 0.0)
+            < appraiser.thresholdNanos()
+                + appraiser.computePrice(0, (double) existing.footprint.byteCount())
+        && existingRollups.stream()
+            .anyMatch(other ->
+                other.footprint.learned().id() != learned.id()
+                    && other.footprint.isBuilt()
+                    && other.footprint.learned().dayCount() >= learned.dayCount()
+                    && other.design.canReplace(existing.design.template));
+  }
+
+  /**
+   * Whether a search would choose {@code existing} after its drop. That search has only the
+   * sample's estimate of its size, which can be far below the built size. The prices are halved,
+   * since they and the sample vary between searches.
+   */
+  private boolean isChosenAgain(
+      Existing existing, List<Footprint> footprints, Appraiser unpriced, Capacity capacity) {
+    GroupTemplate template = existing.design.template;
+    if (!template.keys().stream().allMatch(sample::hasValues)) {
+      return false;
     }
-    return null;
+    RollupSelector later = new RollupSelector(table, sample, usages);
+    footprints.stream()
+        .filter(footprint -> !footprint.equals(existing.footprint))
+        .forEach(later::addExistingRollup);
+    Appraiser appraiser = later.priceCapacity(unpriced, capacity).withHalvedPrices();
+    return later.appraiseOption(later.createOption(template), appraiser) != null;
   }
 }

@@ -316,6 +316,19 @@ class SelectorTest {
     assertThat(runSearch().redundant()).isNull();
   }
 
+  /** The sample predicts 10 rows a day for the narrow rollup. */
+  @Test
+  void rollupThatIsLargerThanPredictedIsNotDroppedAndChosenAgain() {
+    addRollup(80_000, null, TOWER, getSmallColumn(0));
+    addQueries(500, AgeClasses.COUNT, getSmallColumn(0));
+    addQueries(50, AgeClasses.COUNT, TOWER);
+    assertThat(selectKeys()).contains(Set.of(getSmallColumn(0)));
+    addRollup(80_000, null, getSmallColumn(0));
+    assertThat(runSearch().redundant()).isNull();
+    usages.removeFirst();
+    assertThat(runSearch().redundant()).isEqualTo(table.findLearnedProjection(2));
+  }
+
   @Test
   void cubeThatExceededItsLimitLeavesItsQueriesToNarrowerRollups() {
     addQueries(50, AgeClasses.COUNT, getSmallColumn(0));
