@@ -184,7 +184,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N302 | [fixed](per-key-work.md): a distinct count merged by value was too low after a node died and the repeated scan spilled. A model found it by reading. | StageRecoveryTest (seen failing) | none | |
 | N310 | [fixed](bugs/N310-compressed-rerun-without-suffix.md) | CompatibilityTest (seen failing), UnrecognizedRerunTest | none | |
 | N311 | fixed; an added member that starts late belongs to K1 | MemberChangeSimulationTest (seen failing), RemovedMemberTest, RecoveryStepTest | none | up to 3 s at a start without a marker holder |
-| N312 | [open](bugs/N312-advisor-rebuilds-a-redundant-rollup.md) | none | none | |
+| N312 | fixed: [the advisor built and dropped one rollup without end](bugs/N312-advisor-rebuilds-a-redundant-rollup.md) | `SelectorTest.rollupThatIsLargerThanPredictedIsNotDroppedAndChosenAgain` | none | A rollup that is larger than predicted stays until it is displaced |
 | N330 to N335 | [fixed](delete-check.md) before `DELETE` was released | DeleteTest, LiteralsTest, QueryLogTest, IndexSelectorTest (seen failing) | none | |
 | L4 | open: [a large DELETE stalls reads](catalog-scale.md) | none | none | |
 | ExchangeTasksTest, CpuSchedulerTest (CI) | fixed: a slot's wait went uncounted if the slot was freed before the thread began to wait; a test assumed that a spinning task never lacks its core for a tick | the same | | |

@@ -1,10 +1,20 @@
-# N312: the advisor builds and drops one rollup without end
+# N312: the advisor built and dropped one rollup without end
 
-**Open. Found by** a model, as a tester, in `bench faults --seed 3 --extended --catalog-members 5 --storage-nodes 18`, which sets `learning_threshold` to 10 ms.
+**Found by** a model, as a tester, in `bench faults --seed 3 --extended --catalog-members 5 --storage-nodes 18`, which sets `learning_threshold` to 10 ms.
 
-After the last query, the advisor chose a rollup of four days, built it, dropped it as redundant, and chose it again, about once a second. It dropped 173 in the
-three and a half minutes until the run was stopped. No answer was wrong. The harness's final waits for placement and garbage collection had not ended by then, presumably because of the new files.
+**How it showed.** After the last query, the advisor chose a rollup of four days, built it, dropped it as redundant, and chose it again, about once a second. It dropped 173 in the
+three and a half minutes until the run was stopped. No answer was wrong. In the [final record](../fault-testing.md#the-final-record-of-020), the cycle repeated three times under traffic at seed 47 and then stopped.
 
-Presumably `RollupSelector` finds a saving for a candidate that `findRedundant` denies once it is built. That was not examined, and neither was whether it occurs at the default threshold.
+**Cause.** The choice appraises a rollup by the rows that a sample predicts, and the test for redundancy by the rows that it has. One with far more rows than predicted saves nothing
+beside a wider rollup. Its drop also removed the only record of its size, so the next search made the same prediction. This needs no low threshold.
 
-In the [final record](../fault-testing.md#the-final-record-of-020), the cycle repeated three times under traffic at seed 47 and then stopped. It did not occur on the idle cluster there or at seed 46.
+**Fix.** Before a drop, `RollupSelector` appraises the rollup as the next search would, at half the prices. One that would be chosen again stays.
+
+**Not chosen.** A list of dropped rollups would be lost with the leader, and would need rules for when the wider rollup goes or the queries change.
+
+**Test.** `SelectorTest.rollupThatIsLargerThanPredictedIsNotDroppedAndChosenAgain` failed without the fix, at the default threshold. The run with 18 nodes was not repeated, so
+that it had this cause is inferred from the code.
+
+**Cost.** Such a rollup keeps its space until its queries fade, or a candidate displaces it. It is the first to be displaced, since it saves nothing.
+
+**Remaining.** The row of N312 also named [the unseen load](../admission.md) of `skipline.distribution = always`, which has another cause.

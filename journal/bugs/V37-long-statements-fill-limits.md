@@ -12,6 +12,9 @@ the options and the measurements.
 
 **A second fault,** found on the half slice. Long statements that the limit had refused now waited, and held all connections of the client. Starved statements are now refused after 2 s.
 
+**A third fault.** That rule also refused statements that had done a quarter of their work, which 0.2.0 promised to finish. They are exempt again;
+`AdmissionTest.starvedStatementThatHasDoneAQuarterOfItsWorkIsFinished` failed without that.
+
 **Tests.** `ScanExecutorTest.shortScanDisplacesTheLargestOfThoseThatFillTheLimit`, and the tests of narrow statements in `TaskAdmissionTest`, `MemoryQueueTest`, `AdmissionTest` and `LookupPlanningTest`.
 No test with separate processes fills the limit: whether a node has sized its scans by then depends on timing.
 
