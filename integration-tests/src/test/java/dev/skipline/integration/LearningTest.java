@@ -325,6 +325,8 @@ class LearningTest {
         """
             .formatted(plantedValue));
     List<String> templates = new ArrayList<>(allTemplates);
+    // A row and its copy can differ only in the session, so a LIMIT must also order by it.
+    templates.replaceAll(template -> template.replace("device LIMIT", "device, session LIMIT"));
     templates.add("SELECT ts, plan FROM events WHERE session IN ('s100%1$d', 's200%1$d')");
     waitUntilLearned(templates);
     List<ThrowingCallable> sequences = new ArrayList<>();
