@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Atomically removes and adds parts of one table, and closes the write.
  *
  * <p>A failed precondition is a SERIALIZATION_FAILURE that leaves the write open, so that the
- * writer can complete its work and commit again. The preconditions are:
+ * writer can complete its work and commit again; see {@link CommitConflicts}. The preconditions
+ * are:
  *
  * <ul>
- *   <li>the write is open, and the table's epoch is {@code schemaEpoch};
+ *   <li>the table's epoch is {@code schemaEpoch};
  *   <li>every removed part is live;
  *   <li>no removed load was committed or restored after {@code snapshotVersion};
  *   <li>no load of the same content or files is newer than the load's {@code checkedVersion};
@@ -58,6 +59,7 @@ import org.jspecify.annotations.Nullable;
  * @param deletion null unless it is a DELETE; {@code retainedParts} then has the deleted rows
  * @param snapshotVersion the load version at which the writer chose the removed loads; null if
  *     there are none, and below {@link RowConflicts#FEATURE_LEVEL}
+ * @param yieldsToReservations true or null; see {@link #withYield}
  */
 @Tag(1)
 public record Commit(
@@ -78,7 +80,8 @@ public record Commit(
     @Nullable Long confirmedPosition,
     @Nullable RangeOverwrite overwrite,
     @Nullable Deletion deletion,
-    @Nullable Long snapshotVersion)
+    @Nullable Long snapshotVersion,
+    @Nullable Boolean yieldsToReservations)
     implements CatalogCommand {
   /**
    * The rows that a DELETE removes. Only its commit may keep files of removed parts in new ones.
@@ -223,6 +226,7 @@ public record Commit(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -298,6 +302,17 @@ public record Commit(
     });
   }
 
+  /**
+   * Returns this background commit with the precondition that no other write has reserved a load of
+   * a day whose declared parts it removes. A transaction could not adapt its staged commit to it.
+   * Below {@link RowConflicts#FEATURE_LEVEL} the catalog has no such precondition.
+   */
+  public Commit withYield(CatalogState state) {
+    return state.featureLevel() < RowConflicts.FEATURE_LEVEL
+        ? this
+        : copyWith(copy -> copy.yieldsToReservations = true);
+  }
+
   public Commit withDiscardedRows() {
     return copyWith(copy -> copy.discardsLostRows = true);
   }
@@ -351,7 +366,8 @@ public record Commit(
         copy.confirmedPosition,
         copy.overwrite,
         copy.deletion,
-        copy.snapshotVersion);
+        copy.snapshotVersion,
+        copy.yieldsToReservations);
   }
 
   /** The components that a copy may change. */
@@ -370,5 +386,6 @@ public record Commit(
     @Nullable RangeOverwrite overwrite = overwrite();
     @Nullable Deletion deletion = deletion();
     @Nullable Long snapshotVersion = snapshotVersion();
+    @Nullable Boolean yieldsToReservations = yieldsToReservations();
   }
 }

@@ -6,6 +6,7 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.CommitConflicts;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.OverwriteRules;
 import dev.skipline.catalog.state.PartSets;
@@ -13,7 +14,6 @@ import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.Restoration;
 import dev.skipline.catalog.state.TimeRange;
-import dev.skipline.catalog.state.TransactionConflictException;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -37,6 +37,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commits a new load, the removal of loads or the restoration of removed rows. When a concurrent
@@ -44,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * changed.
  */
 final class LoadCommitter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoadCommitter.class);
+
   /** Backfills, schema changes and restarts of storage nodes can each cost an attempt. */
   private static final int MAX_ATTEMPTS = 100;
 
@@ -242,13 +246,14 @@ final class LoadCommitter {
       try (CatalogLease lease = catalog.readState()) {
         Commit commit = prepareCommit.apply(lease.getState()).withRowRevisions(lease.getState());
         context.checkCancellation();
-        return job.commitWrite(commit, context);
-      } catch (SqlException failure) {
-        if (failure.getState() != SqlState.SERIALIZATION_FAILURE
-            || failure instanceof TransactionConflictException
-            || RangeOverwrite.isConflict(failure.getMessage())
-            || attempt == MAX_ATTEMPTS) {
-          throw failure;
+        try {
+          return job.commitWrite(commit, context);
+        } catch (SqlException failure) {
+          CommitConflicts.checkRetryable(failure, commit, lease.getState());
+          if (attempt == MAX_ATTEMPTS) {
+            throw failure;
+          }
+          LOGGER.info("Write {} is prepared again: {}", job.getWriteId(), failure.getMessage());
         }
       }
     }
