@@ -164,7 +164,9 @@ public final class BackupJob {
             repository,
             new FileMover.Probe(
                 BackupRepository.getSummaryKey(summary.name()), RepositoryLock.PROBE_PREFIX));
-    TransferRounds rounds = new TransferRounds(cluster.retryTimeout(), cluster.listener(), pending::findLocationFailure);
+    TransferRounds rounds =
+        new TransferRounds(
+            cluster.retryTimeout(), cluster.listener(), pending::findLocationFailure);
     while (true) {
       rounds.runRound(planRound(), (node, id) -> copyFile(pending, mover, node, id));
       if (storedFiles.size() == files.size()) {

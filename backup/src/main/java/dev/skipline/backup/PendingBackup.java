@@ -1,6 +1,5 @@
 package dev.skipline.backup;
 
-import org.jspecify.annotations.Nullable;
 import dev.skipline.backup.store.ObjectStore;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.catalog.state.CatalogCodec;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lock, the summary and the catalog of a running backup, in the order that protects its files.

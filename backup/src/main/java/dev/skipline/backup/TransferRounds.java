@@ -1,14 +1,13 @@
 package dev.skipline.backup;
 
-import java.time.Duration;
-import java.util.function.Supplier;
-import java.io.IOException;
 import com.google.common.collect.Multimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.storage.part.FileId;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,10 @@ final class TransferRounds {
    * @param findLocationFailure returns why this process currently cannot use the location, or null.
    *     A node reports no progress within a file, so only this tells a hung round from a slow one.
    */
-  TransferRounds(Duration retryTimeout, BackupListener listener, Supplier<@Nullable IOException> findLocationFailure) {
+  TransferRounds(
+      Duration retryTimeout,
+      BackupListener listener,
+      Supplier<@Nullable IOException> findLocationFailure) {
     this.retryTimeout = retryTimeout;
     this.listener = listener;
     this.findLocationFailure = findLocationFailure;
@@ -56,7 +59,8 @@ final class TransferRounds {
     Set<FileId> takenFiles = ConcurrentHashMap.newKeySet();
     earlierProgressNanos = progressNanos;
     ExecutorService threads =
-        Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("backup-transfer-", 0).factory());
+        Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("backup-transfer-", 0).factory());
     filesByNode
         .asMap()
         .forEach((node, files) -> {
@@ -66,7 +70,8 @@ final class TransferRounds {
           }
         });
     threads.shutdown();
-    while (!Uninterruptibles.awaitTerminationUninterruptibly(threads, BackupPolicy.RETRY_INTERVAL)) {
+    while (!Uninterruptibles.awaitTerminationUninterruptibly(
+        threads, BackupPolicy.RETRY_INTERVAL)) {
       IOException locationFailure = findLocationFailure.get();
       if (locationFailure != null && isOverdue()) {
         // The running transfers are abandoned, since they may hang.
@@ -94,8 +99,9 @@ final class TransferRounds {
   }
 
   /**
-   * Waits before another round, or throws if nothing has succeeded within the retry timeout. A round
-   * with a success is always followed by another, since one hung node can use up that timeout.
+   * Waits before another round, or throws if nothing has succeeded within the retry timeout. A
+   * round with a success is always followed by another, since one hung node can use up that
+   * timeout.
    */
   void awaitRetry(int pendingFileCount) {
     String message =

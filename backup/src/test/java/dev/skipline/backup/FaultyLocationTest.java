@@ -1,7 +1,5 @@
 package dev.skipline.backup;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +8,9 @@ import dev.skipline.backup.store.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -155,7 +155,8 @@ class FaultyLocationTest extends RepositoryTestBase {
   void expirationFreesAFullLocation() throws Exception {
     long initialBytes = sumBytes();
     for (int index = 2; index < 5000; index++) {
-      Path path = directory.resolve(BackupRepository.getFileKey(CLUSTER_ID, describeFile(index), 0));
+      Path path =
+          directory.resolve(BackupRepository.getFileKey(CLUSTER_ID, describeFile(index), 0));
       Files.write(path, createContent(index));
     }
     faultyStore.capacityBytes = sumBytes();

@@ -53,7 +53,8 @@ class VersionedBucketTest {
 
       String name = new BackupRepository(store).selectBackup(null).name();
       s3.runSkipline("backup", "expire", LOCATION, name).assertSuccess();
-      assertThat(listVersionKeys(client)).containsOnly("site/backups/format", "site/files/foreign", "site/space-reserve");
+      assertThat(listVersionKeys(client))
+          .containsOnly("site/backups/format", "site/files/foreign", "site/space-reserve");
     }
   }
 

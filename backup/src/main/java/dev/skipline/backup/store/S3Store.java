@@ -1,6 +1,5 @@
 package dev.skipline.backup.store;
 
-import software.amazon.awssdk.utils.Md5Utils;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -40,6 +39,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects below a prefix of an S3-compatible bucket. No message of it has a credential. */
 final class S3Store implements ObjectStore {
@@ -176,7 +176,8 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public List<Version> listDeletedVersions(String directoryKey, Runnable reportProgress) throws IOException {
+  public List<Version> listDeletedVersions(String directoryKey, Runnable reportProgress)
+      throws IOException {
     List<ListObjectVersionsResponse> pages =
         callServer(
             directoryKey,

@@ -1,6 +1,5 @@
 package dev.skipline.cli.admin;
 
-import dev.skipline.backup.store.RetryingStore;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.skipline.backup.BackupContents;
@@ -13,6 +12,7 @@ import dev.skipline.backup.ExpirationJob;
 import dev.skipline.backup.RestoreJob;
 import dev.skipline.backup.VerificationJob;
 import dev.skipline.backup.store.ObjectStore;
+import dev.skipline.backup.store.RetryingStore;
 import dev.skipline.backup.store.StoreSource;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.BackupState.RelationName;

@@ -1,12 +1,12 @@
 package dev.skipline.ingest.worker;
 
-import dev.skipline.core.error.SqlState;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.worker.WriteProtocol.AggregatedRows;
 import dev.skipline.ingest.worker.WriteProtocol.DayRange;
