@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lock, the summary and the catalog of a running backup, in the order that protects its files.
@@ -37,6 +38,7 @@ final class PendingBackup implements AutoCloseable {
       store.deleteObject(getSummaryKey());
       throw refusal;
     }
+    SpaceReserve.createReserve(store);
     for (int attempt = 0; lock.isExpirationRunning(); attempt++) {
       if (attempt == 0) {
         listener.printNotice("waiting for a running `backup expire`");
@@ -79,6 +81,11 @@ final class PendingBackup implements AutoCloseable {
       store.deleteObject(catalogKey);
       throw new IOException("backup " + summary.name() + " was expired while it ran");
     }
+  }
+
+  /** Returns why the location currently takes no writes, or null. */
+  @Nullable IOException findLocationFailure() {
+    return lock.findRenewalFailure();
   }
 
   private String getSummaryKey() {

@@ -86,6 +86,10 @@ final class PendingChanges {
     return pending != null && !pending.precedesSavepoint;
   }
 
+  boolean hasLoadBeforeSavepoint() {
+    return loadsByTable.values().stream().anyMatch(pending -> pending.precedesSavepoint);
+  }
+
   boolean hasLoads() {
     return !loadsByTable.isEmpty();
   }

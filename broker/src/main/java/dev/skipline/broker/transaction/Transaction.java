@@ -339,6 +339,10 @@ public final class Transaction {
     changes.stageDefinition(context);
     if (hasUnstagedLoads()) {
       changes.prepareSavepoint(context);
+      if (changes.hasLoadBeforeSavepoint()) {
+        // The next INSERT may begin another load, so it must see a renamed column.
+        insertTargets.clear();
+      }
     }
   }
 

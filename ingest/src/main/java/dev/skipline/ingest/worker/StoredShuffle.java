@@ -6,6 +6,7 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.worker.WriteProtocol.AggregatedRows;
 import dev.skipline.ingest.worker.WriteProtocol.DayRange;
@@ -244,7 +245,9 @@ public final class StoredShuffle {
           throw failure;
         }
         job.checkOpen();
-        new FileClient(job.getClient()).reportSuspectedFile(node.address(), segment.file().id());
+        if (failure.getState() != SqlState.DISK_FULL) {
+          new FileClient(job.getClient()).reportSuspectedFile(node.address(), segment.file().id());
+        }
         reason = ": " + failure.getMessage();
       }
     }
@@ -253,7 +256,8 @@ public final class StoredShuffle {
             "no replica of segment "
                 + segment.file().id()
                 + " can be read (see system.missing_files)"
-                + reason));
+                + reason,
+            replicas));
   }
 
   /** Releases {@code node}. */
