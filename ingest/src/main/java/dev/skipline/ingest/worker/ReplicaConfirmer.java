@@ -50,9 +50,7 @@ final class ReplicaConfirmer {
     List<StoredFile> files =
         commit.listNewFiles().stream()
             .filter(file ->
-                file.replicas().size() < state.replicaCount()
-                    || !file.replicas().stream()
-                        .allMatch(id -> state.keepsUploads(id, uploadPosition)))
+                !file.replicas().stream().allMatch(id -> state.keepsUploads(id, uploadPosition)))
             .toList();
     Map<FileId, StoredFile> changedFiles = new ConcurrentHashMap<>();
     if (!files.isEmpty()) {
@@ -69,7 +67,7 @@ final class ReplicaConfirmer {
       TaskGroup copies = new TaskGroup(MAX_CONCURRENT_COPIES);
       for (StoredFile file : files) {
         List<Integer> holderIds = FileClient.listHolders(file, copiesByNode);
-        if (holderIds.size() < countRequiredReplicas(file)) {
+        if (holderIds.size() < file.replicas().size()) {
           copies.startTask(
               () -> changedFiles.put(file.id(), replenishFile(file, holderIds, placement)),
               context);
@@ -85,16 +83,11 @@ final class ReplicaConfirmer {
         state.position());
   }
 
-  /** The cluster's replica count may have been raised since the upload. */
-  private int countRequiredReplicas(StoredFile file) {
-    return Math.max(file.replicas().size(), state.replicaCount());
-  }
-
   private StoredFile replenishFile(StoredFile file, List<Integer> holderIds, Placement placement) {
     List<Integer> replicas = new ArrayList<>(holderIds);
     String reason = "too few storage nodes accept files";
     boolean isDiskFull = false;
-    while (replicas.size() < countRequiredReplicas(file)) {
+    while (replicas.size() < file.replicas().size()) {
       StorageNodeInfo target =
           holderIds.isEmpty()
               ? null
