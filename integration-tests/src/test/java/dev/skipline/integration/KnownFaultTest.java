@@ -87,7 +87,6 @@ class KnownFaultTest {
   }
 
   @Test
-  @ExpectedFailure("V33")
   void repairCopiesReplacedFileOfOpenSnapshot() throws Exception {
     cluster.executeSql("CREATE TABLE replaced AS SELECT generate_series(1, 100) AS id");
     String segmentSql = "SELECT segment_id FROM system.segments WHERE table_name = 'replaced'";
@@ -99,7 +98,7 @@ class KnownFaultTest {
       waitUntil(() -> !cluster.queryRows(segmentSql).contains(fileId));
 
       faults.restartWithEmptyDisks("storage-3");
-      runSetup(this::waitUntilHealthy);
+      waitUntilHealthy();
       assertThat(faults.listHolders(fileId)).hasSize(3);
     }
   }

@@ -104,7 +104,7 @@ public final class CatalogLeader implements AutoCloseable {
     history =
         new HistoryVerifier(
             term, rpc::call, markerWriter, announcements, initialization, configuredMembers);
-    replicas = new ReplicaMaintainer(term, rpc, detector);
+    replicas = new ReplicaMaintainer(term, rpc, detector, this::findDeletablePosition);
     connectivity = new ConnectivityMonitor(rpc, contacts);
 
     LOGGER.info("This member leads catalog term {}", term.term());
@@ -410,6 +410,13 @@ public final class CatalogLeader implements AutoCloseable {
     }
     deletablePosition = Math.min(leases.findOldestPosition(state), term.getMarkedPosition());
     clearExecutedTombstones(state);
+  }
+
+  /** Includes the tombstones that nodes have executed under an earlier leader. */
+  private long findDeletablePosition() {
+    return term.getState().nodes().keySet().stream()
+        .mapToLong(detector::getDeletedPosition)
+        .reduce(deletablePosition, Math::max);
   }
 
   private void checkConnectivity() {

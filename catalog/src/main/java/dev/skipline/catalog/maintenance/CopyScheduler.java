@@ -153,8 +153,11 @@ final class CopyScheduler {
       return false;
     }
     StoredFile file = task.getFile();
+    // Each replica of a released file has a tombstone, which also covers a rebuilt copy.
     if (task.toChange().resolvePart(state) == null
-        || (targetId != null && view.isTombstoned(file.id(), targetId))) {
+        || (targetId != null
+            && view.isTombstoned(file.id(), targetId)
+            && !(task.liveFile().isReleased(state) && file.replicas().contains(targetId)))) {
       return true;
     }
     int sourceId = sourceIds.get(ThreadLocalRandom.current().nextInt(sourceIds.size()));

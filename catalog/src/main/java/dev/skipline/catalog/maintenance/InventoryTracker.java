@@ -1,5 +1,7 @@
 package dev.skipline.catalog.maintenance;
 
+import com.google.common.collect.Sets;
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -61,11 +63,13 @@ final class InventoryTracker {
   private final LeaderTerm term;
   private final RpcClient rpc;
   private final FailureDetector detector;
+  private final LongSupplier getDeletablePosition;
   private final Map<Integer, Check> checks = new ConcurrentHashMap<>();
   private final Map<Integer, Set<FileId>> lostFilesByNode = new HashMap<>();
   private final Map<Integer, Set<FileId>> readOnlyFilesByNode = new HashMap<>();
 
-  InventoryTracker(LeaderTerm term, RpcClient rpc, FailureDetector detector) {
+  InventoryTracker(LeaderTerm term, RpcClient rpc, FailureDetector detector, LongSupplier getDeletablePosition) {
+    this.getDeletablePosition = getDeletablePosition;
     this.term = term;
     this.rpc = rpc;
     this.detector = detector;
@@ -124,6 +128,15 @@ final class InventoryTracker {
     // The state was read before the inventories, so every file that it assigns had been stored.
     Map<Integer, List<LiveFile>> assignedFiles =
         LiveFile.groupByNode(state, inventories.keySet(), _ -> true);
+    // The position is read after the inventories, so no node had deleted any of these files.
+    SetMultimap<Integer, FileId> releasedFiles = HashMultimap.create();
+    LiveFile.forEachReleasedFile(
+        state,
+        getDeletablePosition.getAsLong(),
+        file ->
+            file.file().replicas().stream()
+                .filter(inventories::containsKey)
+                .forEach(nodeId -> releasedFiles.put(nodeId, file.file().id())));
     boolean changed = false;
     Map<Integer, List<FileId>> orphansByNode = new HashMap<>();
     for (Inventory inventory : inventories.values()) {
@@ -132,7 +145,7 @@ final class InventoryTracker {
           requireNonNull(assignedFiles.get(nodeId)).stream()
               .map(file -> file.file().id())
               .collect(Collectors.toSet());
-      changed |= recordLostFiles(inventory, assigned);
+      changed |= recordLostFiles(inventory, Sets.union(assigned, releasedFiles.get(nodeId)));
       changed |= recordReadOnlyFiles(inventory);
       checks.put(
           nodeId,

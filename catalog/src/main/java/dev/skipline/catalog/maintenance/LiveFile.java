@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** A segment or manifest of a live or retained part. */
+/** A segment or manifest of a live or retained part, or of a released one that may be in use. */
 record LiveFile(long tableId, Part part, StoredFile file, boolean recent) {
   static void forEachFile(CatalogState state, Consumer<LiveFile> action) {
     for (Table table : state.tables().values()) {
@@ -45,6 +45,23 @@ record LiveFile(long tableId, Part part, StoredFile file, boolean recent) {
             action.accept(new LiveFile(CatalogState.NO_TABLE_ID, part, file, false));
           }
         });
+  }
+
+  /** Passes the files of the parts that were released after {@code deletablePosition}. */
+  static void forEachReleasedFile(
+      CatalogState state, long deletablePosition, Consumer<LiveFile> action) {
+    state
+        .released()
+        .streamPartsAfter(deletablePosition)
+        .forEach(part -> {
+          for (StoredFile file : CatalogState.listFiles(part)) {
+            action.accept(new LiveFile(CatalogState.NO_TABLE_ID, part, file, false));
+          }
+        });
+  }
+
+  boolean isReleased(CatalogState state) {
+    return state.released().parts().containsKey(part.getId());
   }
 
   static List<LiveFile> findFiles(CatalogState state, Set<FileId> ids) {

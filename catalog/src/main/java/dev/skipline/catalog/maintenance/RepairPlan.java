@@ -42,8 +42,9 @@ final class RepairPlan {
 
   /**
    * {@code getExtraReplicaCount} gives the replicas that a file should have beyond the usual count.
+   * No statement reads the parts that were released up to {@code deletablePosition}.
    */
-  RepairPlan(ClusterView view, ToIntFunction<StoredFile> getExtraReplicaCount) {
+  RepairPlan(ClusterView view, long deletablePosition, ToIntFunction<StoredFile> getExtraReplicaCount) {
     this.view = view;
     state = view.getState();
     zones = new String[state.nextNodeId()];
@@ -56,12 +57,14 @@ final class RepairPlan {
             .count();
     LiveFile.forEachFile(
         state, file -> examineFile(file, getExtraReplicaCount.applyAsInt(file.file())));
+    LiveFile.forEachReleasedFile(state, deletablePosition, this::examineReleasedFile);
     if (!needs.isEmpty()) {
       PlacementInput input = PlacementInput.of(state);
       Placement placement = new Placement(input, ThreadLocalRandom.current().nextLong());
       BucketPlacement buckets = new BucketPlacement(input);
       needs.sort(
           Comparator.<Need>comparingInt(need -> need.intactIds().size())
+              .thenComparing(need -> need.file().isReleased(state))
               .thenComparing(need -> !need.file().recent()));
       needs.stream()
           .takeWhile(_ -> tasks.size() < MAX_TASK_COUNT)
@@ -83,7 +86,23 @@ final class RepairPlan {
       unavailableNodeIds.addAll(replicas);
       return; // Any of the replicas may yet return, so none is dropped.
     }
-    int requiredCount = state.replicaCount() + extraReplicaCount;
+    addNeed(file, intactIds, state.replicaCount() + extraReplicaCount);
+  }
+
+  /**
+   * Only a lack of copies matters, since the file will be deleted. Without any copy, it fails at
+   * most the statements that read it, and no operator has to act.
+   */
+  private void examineReleasedFile(LiveFile file) {
+    List<Integer> intactIds = view.listIntactReplicas(file.file());
+    if (!intactIds.isEmpty() && intactIds.size() < state.replicaCount()) {
+      underReplicatedFileCount++;
+      addNeed(file, intactIds, state.replicaCount());
+    }
+  }
+
+  private void addNeed(LiveFile file, List<Integer> intactIds, int requiredCount) {
+    List<Integer> replicas = file.file().replicas();
     Integer replacedId = findReplicaToReplace(file.file(), intactIds);
     if (replacedId == null && intactIds.size() > requiredCount) {
       replacedId = intactIds.getLast();

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.maintenance;
 
+import java.util.function.LongSupplier;
 import dev.skipline.catalog.ReplicationStatus;
 import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.catalog.raft.LeaderTerm;
@@ -44,6 +45,7 @@ final class ReplicaMaintainer {
   private final LeaderTerm term;
   private final RpcClient rpc;
   private final FailureDetector detector;
+  private final LongSupplier getDeletablePosition;
   private final InventoryTracker inventories;
   private final CopyScheduler copies;
   private final HotFiles hotFiles = new HotFiles(System.nanoTime());
@@ -66,11 +68,15 @@ final class ReplicaMaintainer {
   /** The state for which {@link #status} was counted. Written after it, and read before it. */
   private volatile @Nullable CatalogState countedState;
 
-  ReplicaMaintainer(LeaderTerm term, RpcClient rpc, FailureDetector detector) {
+  /**
+   * @param getDeletablePosition gives the position up to which nodes may have executed tombstones
+   */
+  ReplicaMaintainer(LeaderTerm term, RpcClient rpc, FailureDetector detector, LongSupplier getDeletablePosition) {
+    this.getDeletablePosition = getDeletablePosition;
     this.term = term;
     this.rpc = rpc;
     this.detector = detector;
-    inventories = new InventoryTracker(term, rpc, detector);
+    inventories = new InventoryTracker(term, rpc, detector, getDeletablePosition);
     copies = new CopyScheduler(term, rpc, inventories);
     status = new ReplicationStatus(0, 0, 0, 1, 0, 0, false);
   }
@@ -181,7 +187,7 @@ final class ReplicaMaintainer {
     long startCpuNanos = threads.getCurrentThreadCpuTime();
     int replicaCount = view.getState().replicaCount();
     RepairPlan repair =
-        new RepairPlan(view, file -> hotFiles.getExtraReplicaCount(file, replicaCount));
+        new RepairPlan(view, getDeletablePosition.getAsLong(), file -> hotFiles.getExtraReplicaCount(file, replicaCount));
     List<ReplicaTask> tasks = repair.getTasks();
     // Rebalancing during an outage would be undone when the nodes return.
     if (tasks.isEmpty() && repair.underReplicatedFileCount == repair.unavailableFileCount) {

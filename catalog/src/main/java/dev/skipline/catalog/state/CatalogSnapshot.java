@@ -47,7 +47,8 @@ public record CatalogSnapshot(
     @Nullable List<Integer> skippedNodeIds,
     @Nullable Namespace namespace,
     @Nullable LearningSettings learning,
-    @Nullable ErasureLog erasures) {
+    @Nullable ErasureLog erasures,
+    @Nullable List<ReleasedParts.ReleasedPart> releasedParts) {
   public CatalogSnapshot {
     pendingWrites = requireNonNullElse(pendingWrites, Map.of());
     rowRevisions = requireNonNullElse(rowRevisions, Map.of());
@@ -123,7 +124,8 @@ public record CatalogSnapshot(
         state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()),
         state.namespace().equals(Namespace.INITIAL) ? null : state.namespace(),
         state.learning().equals(LearningSettings.DEFAULT) ? null : state.learning(),
-        state.erasures().equals(ErasureLog.EMPTY) ? null : state.erasures());
+        state.erasures().equals(ErasureLog.EMPTY) ? null : state.erasures(),
+        state.released().toList());
   }
 
   public CatalogState toState() {
@@ -168,7 +170,8 @@ public record CatalogSnapshot(
         featureLevel,
         skippedNodeIds == null ? TreePSet.empty() : TreePSet.from(skippedNodeIds),
         requireNonNullElse(namespace, Namespace.INITIAL),
-        requireNonNullElse(erasures, ErasureLog.EMPTY));
+        requireNonNullElse(erasures, ErasureLog.EMPTY),
+        ReleasedParts.fromList(releasedParts));
   }
 
   private static Map<Integer, PartSet> groupParts(List<Part> parts) {

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import com.google.common.collect.Streams;
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -72,7 +73,8 @@ public record CatalogState(
     int featureLevel,
     PSortedSet<Integer> skippedNodeIds,
     Namespace namespace,
-    ErasureLog erasures) {
+    ErasureLog erasures,
+    ReleasedParts released) {
   public static final int DEFAULT_REPLICA_COUNT = 3;
 
   /** The table ID of a write or a part that belongs to no table. */
@@ -117,7 +119,8 @@ public record CatalogState(
           0,
           TreePSet.empty(),
           Namespace.INITIAL,
-          ErasureLog.EMPTY);
+          ErasureLog.EMPTY,
+          ReleasedParts.EMPTY);
 
   /**
    * Returns the state after {@code entry}. A rejected command changes only the position and the
@@ -208,7 +211,8 @@ public record CatalogState(
         skippedNodeIds.plusAll(
             IntStream.range(nextNodeId, nextNodeId + SKIPPED_ID_COUNT).boxed().toList()),
         namespace,
-        erasures);
+        erasures,
+        ReleasedParts.EMPTY);
   }
 
   /** Returns the last ID of {@link #getLineage} without building it. */
@@ -332,7 +336,7 @@ public record CatalogState(
   }
 
   /**
-   * Returns {@code part} with the current replicas of each file that is live or retained, even if a
+   * Returns {@code part} with the current replicas of each file that is live, retained or released, even if a
    * DELETE has since given it another deletion vector.
    */
   public Part findCurrentPart(Part part) {
@@ -345,9 +349,25 @@ public record CatalogState(
     return part.mapFiles(file -> currentFiles.getOrDefault(file.id(), file));
   }
 
+  /** Like {@link #findCurrentPart} for one file of a part. It reads the list of all parts. */
+  public StoredFile findCurrentFile(StoredFile file) {
+    FileId id = file.id();
+    return Streams.concat(
+            tables.values().stream()
+                .flatMap(table -> table.partsByProjection().values().stream())
+                .flatMap(PartSet::streamParts),
+            retained.streamParts(),
+            released.streamPartsAfter(0))
+        .filter(part -> part.getWriteId() == id.writeId() || part.getId().equals(id))
+        .flatMap(part -> listFiles(part).stream())
+        .filter(current -> current.id().equals(id))
+        .findAny()
+        .orElse(file);
+  }
+
   /**
    * Returns the parts of one projection and day that are live or retained in the tables that {@code
-   * isTableId} accepts, or that backups hold.
+   * isTableId} accepts, that backups hold, or that are released.
    */
   Stream<Part> streamDayParts(int projectionId, int day, LongPredicate isTableId) {
     Stream<Map<Integer, PartSet>> partSets =
@@ -359,9 +379,7 @@ public record CatalogState(
     return Stream.concat(
         partSets.flatMap(
             sets -> sets.getOrDefault(projectionId, PartSet.EMPTY).getDayParts(day).stream()),
-        retained
-            .holds()
-            .streamParts()
+        Stream.concat(retained.holds().streamParts(), released.streamPartsAfter(0))
             .filter(part -> part.projectionId() == projectionId && part.day() == day));
   }
 

@@ -136,6 +136,7 @@ final class NodeEditor {
     }
     editor.nodes = editor.nodes.minus(nodeId);
     editor.nodeFiles = editor.nodeFiles.minus(nodeId);
+    editor.released = editor.released.removeNode(nodeId);
   }
 
   private void putNode(StorageNodeInfo node) {

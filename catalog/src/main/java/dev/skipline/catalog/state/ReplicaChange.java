@@ -23,6 +23,9 @@ public record ReplicaChange(
   /** Returns this change with the part that has its file in {@code state}, or null if none has. */
   public @Nullable ReplicaChange resolvePart(CatalogState state) {
     Part planned = state.findPart(tableId, part);
+    if (planned == null) {
+      planned = state.released().findPart(part.partId());
+    }
     if (planned != null && hasFile(planned)) {
       return this;
     }

@@ -35,7 +35,8 @@ final class ReplicaEditor {
   }
 
   private boolean applyChange(ReplicaChange change, long plannedPosition) {
-    Part part = editor.findPart(change.tableId(), change.part());
+    Part releasedPart = editor.released.findPart(change.part().partId());
+    Part part = releasedPart != null ? releasedPart : editor.findPart(change.tableId(), change.part());
     if (part == null) {
       return false;
     }
@@ -45,21 +46,26 @@ final class ReplicaEditor {
       return false;
     }
     StoredFile file = files.get(fileIndex);
-    for (int nodeId : change.replicas()) {
-      if (!file.replicas().contains(nodeId)) {
-        editor.assignReplica(file, nodeId);
-        editor.updateNodeFiles(nodeId, nodeFiles -> nodeFiles.recordCopy(editor.position));
-      }
-    }
-    for (int nodeId : file.replicas()) {
-      if (!change.replicas().contains(nodeId)) {
-        editor.releaseReplica(file, nodeId);
-      }
-    }
-    editor.updatePart(
-        change.tableId(),
+    Part changed =
         part.mapFiles(
-            other -> other.id().equals(file.id()) ? file.withReplicas(change.replicas()) : other));
+            other -> other.id().equals(file.id()) ? file.withReplicas(change.replicas()) : other);
+    List<Integer> addedIds =
+        change.replicas().stream().filter(nodeId -> !file.replicas().contains(nodeId)).toList();
+    if (releasedPart != null) {
+      // A dropped replica has its tombstone already.
+      addedIds.forEach(nodeId -> editor.tombstoneFile(file.id(), nodeId));
+      editor.released = editor.released.updatePart(changed);
+    } else {
+      addedIds.forEach(nodeId -> editor.assignReplica(file, nodeId));
+      for (int nodeId : file.replicas()) {
+        if (!change.replicas().contains(nodeId)) {
+          editor.releaseReplica(file, nodeId);
+        }
+      }
+      editor.updatePart(change.tableId(), changed);
+    }
+    addedIds.forEach(
+        nodeId -> editor.updateNodeFiles(nodeId, nodeFiles -> nodeFiles.recordCopy(editor.position)));
     return true;
   }
 
@@ -82,6 +88,17 @@ final class ReplicaEditor {
         && !tombstonedFiles
             .computeIfAbsent(nodeId, _ -> files.collectTombstonedFiles())
             .contains(fileId);
+  }
+
+  /** A node executes a tombstone only when no statement reads a state from before it. */
+  void clearTombstones(CatalogCommand.ClearTombstones command) {
+    command
+        .positionsByNode()
+        .forEach((nodeId, through) ->
+            editor.updateNodeFiles(nodeId, files -> files.clearTombstones(through)));
+    editor.released =
+        editor.released.removePartsThrough(
+            command.positionsByNode().values().stream().reduce(0L, Math::max));
   }
 
   void tombstoneOrphans(CatalogCommand.TombstoneOrphans command) {

@@ -52,6 +52,7 @@ final class StateEditor {
   WorkloadSettings workloads;
   Namespace namespace;
   ErasureLog erasures;
+  ReleasedParts released;
   private String clusterId;
   private int replicaCount;
   private int featureLevel;
@@ -90,6 +91,7 @@ final class StateEditor {
     pendingWrites = previous.pendingWrites();
     recovery = previous.recovery();
     erasures = previous.erasures();
+    released = previous.released();
     copyContents(previous);
   }
 
@@ -172,9 +174,7 @@ final class StateEditor {
           value = new ReplicaEditor(this).changeReplicas(command);
       case CatalogCommand.TombstoneOrphans command ->
           new ReplicaEditor(this).tombstoneOrphans(command);
-      case CatalogCommand.ClearTombstones(var positionsByNode) ->
-          positionsByNode.forEach((nodeId, through) ->
-              updateNodeFiles(nodeId, files -> files.clearTombstones(through)));
+      case CatalogCommand.ClearTombstones command -> new ReplicaEditor(this).clearTombstones(command);
     }
     return value;
   }
@@ -366,6 +366,9 @@ final class StateEditor {
     for (StoredFile file : CatalogState.listFiles(held.part())) {
       file.replicas().forEach(nodeId -> releaseReplica(file, nodeId));
     }
+    if (previous.featureLevel() >= ReleasedParts.FEATURE_LEVEL) {
+      released = released.putPart(held.part(), position);
+    }
   }
 
   /** Returns {@code table} without the parts of a projection, whose files it releases. */
@@ -443,6 +446,7 @@ final class StateEditor {
         featureLevel,
         skippedNodeIds,
         namespace,
-        erasures);
+        erasures,
+        released);
   }
 }

@@ -72,7 +72,7 @@ final class SimulatedCluster {
   }
 
   List<ReplicaTask> planRepair(Duration silence) {
-    return new RepairPlan(new ClusterView(catalog.getState(), _ -> silence, Map.of()), _ -> 0)
+    return new RepairPlan(new ClusterView(catalog.getState(), _ -> silence, Map.of()), 0, _ -> 0)
         .getTasks();
   }
 

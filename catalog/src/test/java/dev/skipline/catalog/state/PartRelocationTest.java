@@ -23,6 +23,7 @@ class PartRelocationTest {
     NONE,
     DROP_LOAD,
     DROP_TABLE,
+    COMPACTION,
     COMPACTION_DURING_BACKUP
   }
 
@@ -30,7 +31,7 @@ class PartRelocationTest {
 
   @ParameterizedTest
   @EnumSource
-  void findsTheRepairedReplicasOfLiveAndRetainedParts(Change change) {
+  void findsTheRepairedReplicasOfLiveRetainedAndReleasedParts(Change change) {
     Part part = loadPart();
     var repair = planRepair(part, part.manifest());
     applyChange(change, part);
@@ -51,7 +52,7 @@ class PartRelocationTest {
     Part located = catalog.getState().findCurrentPart(part);
     assertThat(located.segments().getFirst().replicas()).isEqualTo(REPAIRED_REPLICAS);
     assertThat(located.deletions()).isNull();
-    assertThat(catalog.getState().getNodeFiles(4).storedBytes()).isEqualTo(100);
+    assertThat(catalog.getState().getNodeFiles(4).storedBytes()).isEqualTo(change == Change.COMPACTION ? 0 : 100);
   }
 
   @Test
@@ -70,12 +71,43 @@ class PartRelocationTest {
   }
 
   @Test
-  void skipsTheCopyOfAReleasedVector() {
+  void tombstonesTheCopyOfAReleasedVector() {
+    Part part = deleteRow(loadPart());
+    StoredFile vector = part.deletions().file();
+    var repair = planRepair(part, vector);
+    deleteRow(part);
+
+    assertThat(catalog.submitCommand(repair)).isOne();
+    assertThat(catalog.getState().findCurrentFile(vector).replicas()).isEqualTo(REPAIRED_REPLICAS);
+    assertThat(catalog.getState().getNodeFiles(4).storedBytes()).isZero();
+    assertThat(catalog.getState().getNodeFiles(4).collectTombstonedFiles())
+        .containsExactly(vector.id());
+  }
+
+  @Test
+  void skipsTheCopyOfAFileWhoseTombstoneIsDue() {
     Part part = deleteRow(loadPart());
     var repair = planRepair(part, part.deletions().file());
     deleteRow(part);
+    catalog.submitCommand(
+        new CatalogCommand.ClearTombstones(Map.of(1, catalog.getState().position())));
 
     assertThat(catalog.submitCommand(repair)).isZero();
+    assertThat(catalog.getState().released()).isEqualTo(ReleasedParts.EMPTY);
+  }
+
+  @Test
+  void releasedPartLosesTheReplicaOfARemovedNode() {
+    Part part = loadPart();
+    catalog.changeSchema(new SchemaChange.SetGracePeriod(0));
+    applyChange(Change.DROP_TABLE, part);
+    catalog.submitCommand(new CatalogCommand.SetDraining(1, true));
+    catalog.submitCommand(new CatalogCommand.RemoveNode(1));
+
+    CatalogState state = CatalogSnapshot.of(catalog.getState()).toState();
+    assertThat(CatalogState.listFiles(state.findCurrentPart(part)))
+        .extracting(StoredFile::replicas)
+        .containsOnly(List.of(2, 3));
   }
 
   @Test
@@ -122,8 +154,10 @@ class PartRelocationTest {
               Commit.of(catalog.beginWrite(), schema, List.of(part), List.of())
                   .withRemovedLoads(List.of("hour")));
       case DROP_TABLE -> catalog.changeSchema(new SchemaChange.DropTable(schema.id()));
-      case COMPACTION_DURING_BACKUP -> {
-        beginBackup();
+      case COMPACTION, COMPACTION_DURING_BACKUP -> {
+        if (change == Change.COMPACTION_DURING_BACKUP) {
+ beginBackup();
+}
         long writeId = catalog.beginWrite();
         Part merged = createPart(writeId, part.rowCount(), part.loadNumbers());
         catalog.submitCommand(

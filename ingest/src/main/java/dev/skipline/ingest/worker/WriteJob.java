@@ -437,7 +437,7 @@ public final class WriteJob implements AutoCloseable {
    * Returns the result of {@code read} for the replicas of {@code file} that are up in {@code
    * state} and have not stalled. If that throws {@link UnreadableFileException}, it gets a second
    * attempt with all replicas that are up by then, since a node may have returned or been merely
-   * slow.
+   * slow, and repair may have added one.
    */
   <R> R readFile(StoredFile file, CatalogState state, Function<List<StorageNodeInfo>, R> read) {
     try {
@@ -448,7 +448,7 @@ public final class WriteJob implements AutoCloseable {
     } catch (UnreadableFileException _) {
       checkOpen();
       try (CatalogLease lease = catalog.readState()) {
-        List<StorageNodeInfo> replicas = lease.getState().listLiveReplicas(file);
+        List<StorageNodeInfo> replicas = lease.getState().listLiveReplicas(lease.getState().findCurrentFile(file));
         replicas.forEach(this::readmitNode);
         return read.apply(replicas);
       }
