@@ -48,6 +48,23 @@ class HungDiskTest {
       assertThat(faults.queryUncached("SELECT count(*) FROM t WHERE v = 7")).isEqualTo("2");
       assertThat(faults.queryUncached("SELECT count(*), sum(v % 2) FROM t"))
           .isEqualTo("80000|40000");
+
+      syncFaults.endStall("storage-1");
+      StorageFaults.waitUntil(
+          "the node is ready", () -> faults.fetchReadinessStatus("storage-1") == 200);
+      try (var _ = syncFaults.stallReads("storage-1")) {
+        assertTimeoutPreemptively(
+            WRITE_TIMEOUT,
+            () -> {
+              // A build reads from a random subset of the nodes.
+              do {
+                cluster.executeSql("DROP INDEX by_v");
+                cluster.executeSql("CREATE INDEX by_v ON t (v)");
+              } while (!syncFaults.hasBlockedRead("storage-1"));
+              cluster.copyCsv("t", csv);
+            });
+      }
+      assertThat(faults.queryUncached("SELECT count(*) FROM t WHERE v = 7")).isEqualTo("3");
     }
   }
 

@@ -62,7 +62,6 @@ class KnownFaultTest {
   /** Runs first, so that no other write has a directory. */
   @Test
   @Order(1)
-  @ExpectedFailure("V30")
   void directoryOfAbortedLoadIsDeletedAfterTransientFailure() throws Exception {
     cluster.executeSql("CREATE TABLE aborted (id integer)");
     Path writeDirectory;
@@ -81,9 +80,7 @@ class KnownFaultTest {
     TestCluster.deleteRecursively(conflictingDirectory);
 
     // Every later erasure waits for this directory.
-    assertThat(holdsWithin(Duration.ofSeconds(5), () -> !Files.exists(writeDirectory)))
-        .as("%s is deleted", writeDirectory)
-        .isTrue();
+    waitUntil(() -> !Files.exists(writeDirectory) && !Files.exists(conflictingDirectory));
   }
 
   @Test
@@ -104,7 +101,6 @@ class KnownFaultTest {
   }
 
   @Test
-  @ExpectedFailure("N405")
   void nodeWhoseReadsHangIsNotReady() throws Exception {
     cluster.executeSql(
         "CREATE TABLE hung_reads WITH (time_column = 'day') AS SELECT date '2026-01-01' + n AS day, n FROM generate_series(1, 40) AS n");
@@ -121,11 +117,7 @@ class KnownFaultTest {
           });
       waitUntil(() -> diskFaults.hasBlockedRead("storage-1"));
       // A slow fsync on a busy machine also fails the check, but its message names a write.
-      Callable<Boolean> reportsHungReads =
-          () -> fetchReadiness("storage-1").matches("(?s).*hangs(?!: writing).*");
-      assertThat(holdsWithin(Duration.ofSeconds(14), reportsHungReads))
-          .as("the readiness check reports the reads")
-          .isTrue();
+      waitUntil(() -> fetchReadiness("storage-1").contains("hangs: reading"));
     }
   }
 

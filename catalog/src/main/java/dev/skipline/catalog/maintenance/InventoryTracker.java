@@ -1,11 +1,10 @@
 package dev.skipline.catalog.maintenance;
 
-import com.google.common.collect.Sets;
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.skipline.catalog.NodeMetrics;
 import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.catalog.files.FileProtocol.Inventory;
@@ -32,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,8 @@ final class InventoryTracker {
   private final Map<Integer, Set<FileId>> lostFilesByNode = new HashMap<>();
   private final Map<Integer, Set<FileId>> readOnlyFilesByNode = new HashMap<>();
 
-  InventoryTracker(LeaderTerm term, RpcClient rpc, FailureDetector detector, LongSupplier getDeletablePosition) {
+  InventoryTracker(
+      LeaderTerm term, RpcClient rpc, FailureDetector detector, LongSupplier getDeletablePosition) {
     this.getDeletablePosition = getDeletablePosition;
     this.term = term;
     this.rpc = rpc;

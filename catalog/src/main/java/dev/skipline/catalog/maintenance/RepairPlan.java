@@ -44,7 +44,8 @@ final class RepairPlan {
    * {@code getExtraReplicaCount} gives the replicas that a file should have beyond the usual count.
    * No statement reads the parts that were released up to {@code deletablePosition}.
    */
-  RepairPlan(ClusterView view, long deletablePosition, ToIntFunction<StoredFile> getExtraReplicaCount) {
+  RepairPlan(
+      ClusterView view, long deletablePosition, ToIntFunction<StoredFile> getExtraReplicaCount) {
     this.view = view;
     state = view.getState();
     zones = new String[state.nextNodeId()];

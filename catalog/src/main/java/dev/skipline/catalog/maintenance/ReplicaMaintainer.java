@@ -1,6 +1,5 @@
 package dev.skipline.catalog.maintenance;
 
-import java.util.function.LongSupplier;
 import dev.skipline.catalog.ReplicationStatus;
 import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.catalog.raft.LeaderTerm;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +71,8 @@ final class ReplicaMaintainer {
   /**
    * @param getDeletablePosition gives the position up to which nodes may have executed tombstones
    */
-  ReplicaMaintainer(LeaderTerm term, RpcClient rpc, FailureDetector detector, LongSupplier getDeletablePosition) {
+  ReplicaMaintainer(
+      LeaderTerm term, RpcClient rpc, FailureDetector detector, LongSupplier getDeletablePosition) {
     this.getDeletablePosition = getDeletablePosition;
     this.term = term;
     this.rpc = rpc;
@@ -187,7 +188,10 @@ final class ReplicaMaintainer {
     long startCpuNanos = threads.getCurrentThreadCpuTime();
     int replicaCount = view.getState().replicaCount();
     RepairPlan repair =
-        new RepairPlan(view, getDeletablePosition.getAsLong(), file -> hotFiles.getExtraReplicaCount(file, replicaCount));
+        new RepairPlan(
+            view,
+            getDeletablePosition.getAsLong(),
+            file -> hotFiles.getExtraReplicaCount(file, replicaCount));
     List<ReplicaTask> tasks = repair.getTasks();
     // Rebalancing during an outage would be undone when the nodes return.
     if (tasks.isEmpty() && repair.underReplicatedFileCount == repair.unavailableFileCount) {

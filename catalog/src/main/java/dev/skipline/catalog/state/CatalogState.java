@@ -1,7 +1,7 @@
 package dev.skipline.catalog.state;
 
-import com.google.common.collect.Streams;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearningSettings;
@@ -336,8 +336,8 @@ public record CatalogState(
   }
 
   /**
-   * Returns {@code part} with the current replicas of each file that is live, retained or released, even if a
-   * DELETE has since given it another deletion vector.
+   * Returns {@code part} with the current replicas of each file that is live, retained or released,
+   * even if a DELETE has since given it another deletion vector.
    */
   public Part findCurrentPart(Part part) {
     Map<FileId, StoredFile> currentFiles = new HashMap<>();

@@ -36,7 +36,8 @@ final class ReplicaEditor {
 
   private boolean applyChange(ReplicaChange change, long plannedPosition) {
     Part releasedPart = editor.released.findPart(change.part().partId());
-    Part part = releasedPart != null ? releasedPart : editor.findPart(change.tableId(), change.part());
+    Part part =
+        releasedPart != null ? releasedPart : editor.findPart(change.tableId(), change.part());
     if (part == null) {
       return false;
     }
@@ -64,8 +65,8 @@ final class ReplicaEditor {
       }
       editor.updatePart(change.tableId(), changed);
     }
-    addedIds.forEach(
-        nodeId -> editor.updateNodeFiles(nodeId, nodeFiles -> nodeFiles.recordCopy(editor.position)));
+    addedIds.forEach(nodeId ->
+        editor.updateNodeFiles(nodeId, nodeFiles -> nodeFiles.recordCopy(editor.position)));
     return true;
   }
 

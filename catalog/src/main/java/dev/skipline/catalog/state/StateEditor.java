@@ -174,7 +174,8 @@ final class StateEditor {
           value = new ReplicaEditor(this).changeReplicas(command);
       case CatalogCommand.TombstoneOrphans command ->
           new ReplicaEditor(this).tombstoneOrphans(command);
-      case CatalogCommand.ClearTombstones command -> new ReplicaEditor(this).clearTombstones(command);
+      case CatalogCommand.ClearTombstones command ->
+          new ReplicaEditor(this).clearTombstones(command);
     }
     return value;
   }

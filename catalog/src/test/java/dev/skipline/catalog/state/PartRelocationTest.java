@@ -52,7 +52,8 @@ class PartRelocationTest {
     Part located = catalog.getState().findCurrentPart(part);
     assertThat(located.segments().getFirst().replicas()).isEqualTo(REPAIRED_REPLICAS);
     assertThat(located.deletions()).isNull();
-    assertThat(catalog.getState().getNodeFiles(4).storedBytes()).isEqualTo(change == Change.COMPACTION ? 0 : 100);
+    assertThat(catalog.getState().getNodeFiles(4).storedBytes())
+        .isEqualTo(change == Change.COMPACTION ? 0 : 100);
   }
 
   @Test
@@ -156,8 +157,8 @@ class PartRelocationTest {
       case DROP_TABLE -> catalog.changeSchema(new SchemaChange.DropTable(schema.id()));
       case COMPACTION, COMPACTION_DURING_BACKUP -> {
         if (change == Change.COMPACTION_DURING_BACKUP) {
- beginBackup();
-}
+          beginBackup();
+        }
         long writeId = catalog.beginWrite();
         Part merged = createPart(writeId, part.rowCount(), part.loadNumbers());
         catalog.submitCommand(

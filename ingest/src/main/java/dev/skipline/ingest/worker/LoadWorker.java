@@ -38,6 +38,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,9 @@ public final class LoadWorker implements AutoCloseable {
   private final RpcClient client;
   private final FileClient files;
   private final Map<Long, WorkerSession> sessions = new ConcurrentHashMap<>();
+
+  /** The closed sessions that still have files. */
+  private final Set<WorkerSession> undeletedSessions = ConcurrentHashMap.newKeySet();
 
   /** The extra thread keeps a single core busy while a build waits for its fetches. */
   private final WorkExecutor workers;
@@ -136,7 +140,7 @@ public final class LoadWorker implements AutoCloseable {
     new InputGatherer().registerHandlers(server);
     var _ =
         cleaner.scheduleWithFixedDelay(
-            FatalErrors.guardPeriodicTask(this::closeExpiredSessions), 5, 5, TimeUnit.SECONDS);
+            FatalErrors.guardPeriodicTask(this::closeExpiredSessions), 1, 1, TimeUnit.SECONDS);
   }
 
   private Capacity renewSession(WriteProtocol.Session request) throws IOException {
@@ -164,12 +168,26 @@ public final class LoadWorker implements AutoCloseable {
   private Empty closeSession(long writeId) {
     WorkerSession session = sessions.remove(writeId);
     if (session != null) {
-      store.getDrive().getWriteGate().runIfOpen(session::close);
+      deleteSession(session);
     }
     return Empty.INSTANCE;
   }
 
+  private void deleteSession(WorkerSession session) {
+    store
+        .getDrive()
+        .getWriteGate()
+        .runIfOpen(() -> {
+          if (session.tryClose()) {
+            undeletedSessions.remove(session);
+          } else {
+            undeletedSessions.add(session);
+          }
+        });
+  }
+
   private void closeExpiredSessions() {
+    undeletedSessions.forEach(this::deleteSession);
     sessions.forEach((writeId, session) -> {
       if (session.isExpired()) {
         closeSession(writeId);

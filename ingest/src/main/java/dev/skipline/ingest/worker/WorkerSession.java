@@ -43,6 +43,7 @@ final class WorkerSession implements AutoCloseable {
   // Guarded by this.
   private final Queue<RunFile> idleRunFiles = new ArrayDeque<>();
   private int runFileCount;
+  private boolean isClosed;
 
   WorkerSession(Path temporaryDirectory, long writeId) {
     this(temporaryDirectory, new WriteProtocol.Session(writeId, 0, false));
@@ -176,16 +177,36 @@ final class WorkerSession implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
+    var _ = tryClose();
+  }
+
+  /**
+   * Ends the tasks, and returns whether the files are deleted. A task that is in a system call can
+   * prevent that, so the caller must repeat it until they are: an erasure waits for them.
+   */
+  synchronized boolean tryClose() {
+    boolean isFirstAttempt = !isClosed;
+    isClosed = true;
     cancellation.cancel(new SqlException(SqlState.QUERY_CANCELED, "the write has ended"));
-    arena.close();
+    Path renamed = directory.resolveSibling(directory.getFileName() + "-closed");
     try {
-      // After the rename, a task that is still running cannot add a file.
-      Path renamed =
-          Files.move(directory, directory.resolveSibling(directory.getFileName() + "-closed"));
-      MoreFiles.deleteRecursively(renamed, RecursiveDeleteOption.ALLOW_INSECURE);
-    } catch (IOException failure) {
-      LOGGER.warn("Cannot delete {}: {}", directory, failure.toString());
+      if (arena.scope().isAlive()) {
+        arena.close();
+      }
+      if (!Files.notExists(directory)) {
+        // After the rename, a task that is still running cannot add a file.
+        Files.move(directory, renamed);
+      }
+      if (!Files.notExists(renamed)) {
+        MoreFiles.deleteRecursively(renamed, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+      return true;
+    } catch (IOException | IllegalStateException failure) {
+      if (isFirstAttempt) {
+        LOGGER.warn("Cannot delete {} yet: {}", directory, failure.toString());
+      }
+      return false;
     }
   }
 }

@@ -448,7 +448,8 @@ public final class WriteJob implements AutoCloseable {
     } catch (UnreadableFileException _) {
       checkOpen();
       try (CatalogLease lease = catalog.readState()) {
-        List<StorageNodeInfo> replicas = lease.getState().listLiveReplicas(lease.getState().findCurrentFile(file));
+        List<StorageNodeInfo> replicas =
+            lease.getState().listLiveReplicas(lease.getState().findCurrentFile(file));
         replicas.forEach(this::readmitNode);
         return read.apply(replicas);
       }

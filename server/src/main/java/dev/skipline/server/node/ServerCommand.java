@@ -148,7 +148,7 @@ public final class ServerCommand implements Callable<Integer> {
   /** Returns a readiness check that first fails if the data directory's disk hangs. */
   private Runnable addDiskCheck(Runnable check) {
     DiskStallProbe probe =
-        new DiskStallProbe(
+        DiskStallProbe.createForWrites(
             options.dataDirectory.resolve("write-probe"), new WriteGate(options.dataDirectory));
     return () -> {
       probe.awaitProbe();

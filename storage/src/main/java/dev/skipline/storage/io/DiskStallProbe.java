@@ -19,32 +19,53 @@ public final class DiskStallProbe {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  private final Path probeFile;
-  private final WriteGate writeGate;
+  /** An access that blocks while the disk hangs. */
+  public interface DiskAccess {
+    void run() throws IOException;
+  }
+
+  private final String description;
+  private final DiskAccess access;
 
   // Guarded by this.
-  private @Nullable Thread writer;
+  private @Nullable Thread prober;
 
-  /** When {@link #writer} started, or a file last became durable. */
+  /** When {@link #prober} started, or {@link #recordProgress} was last called. */
   private long progressNanos = System.nanoTime();
 
-  public DiskStallProbe(Path probeFile, WriteGate writeGate) {
-    this.writeGate = writeGate;
-    this.probeFile = probeFile;
+  /**
+   * @param description names {@code access} in an error, as in "writing FILE"
+   */
+  public DiskStallProbe(String description, DiskAccess access) {
+    this.description = description;
+    this.access = access;
+  }
+
+  /** Returns a probe that writes and syncs {@code probeFile}. */
+  public static DiskStallProbe createForWrites(Path probeFile, WriteGate writeGate) {
+    return new DiskStallProbe(
+        "writing " + probeFile,
+        () -> {
+          try (var _ = writeGate.acquirePermit();
+              FileOutputStream output = new FileOutputStream(probeFile.toFile())) {
+            output.write(1);
+            output.getFD().sync();
+          }
+        });
   }
 
   /**
    * Starts a probe if one is due, without blocking. Returns whether neither the running probe nor
-   * any file has finished within {@link #STALL_TIMEOUT}.
+   * an access like it has finished within {@link #STALL_TIMEOUT}.
    */
   public synchronized boolean checkStall() {
     long idleNanos = System.nanoTime() - progressNanos;
-    if (writer != null && writer.isAlive()) {
+    if (prober != null && prober.isAlive()) {
       return idleNanos > STALL_TIMEOUT.toNanos();
     }
     if (idleNanos > PROBE_INTERVAL.toNanos()) {
       progressNanos = System.nanoTime();
-      writer = Thread.ofPlatform().name("drive-stall-probe").daemon().start(this::syncProbeFile);
+      prober = Thread.ofPlatform().name("drive-stall-probe").daemon().start(this::runAccess);
     }
     return false;
   }
@@ -52,7 +73,7 @@ public final class DiskStallProbe {
   /** Starts a probe if one is due, waits for the running one, and throws if the disk hangs. */
   public void awaitProbe() {
     while (!checkStall()) {
-      Thread running = findRunningWriter();
+      Thread running = findRunningProber();
       if (running == null) {
         return;
       }
@@ -60,24 +81,23 @@ public final class DiskStallProbe {
     }
     throw SqlException.of(
         SqlState.CLUSTER_UNAVAILABLE,
-        "the disk hangs: writing %s has not finished in %d s",
-        probeFile,
+        "the disk hangs: %s has not finished in %d s",
+        description,
         STALL_TIMEOUT.toSeconds());
   }
 
-  private synchronized @Nullable Thread findRunningWriter() {
-    return writer != null && writer.isAlive() ? writer : null;
+  private synchronized @Nullable Thread findRunningProber() {
+    return prober != null && prober.isAlive() ? prober : null;
   }
 
-  public synchronized void recordDurableWrite() {
+  /** Call it when an access like the probe's has finished. */
+  public synchronized void recordProgress() {
     progressNanos = System.nanoTime();
   }
 
-  private void syncProbeFile() {
-    try (var _ = writeGate.acquirePermit();
-        FileOutputStream output = new FileOutputStream(probeFile.toFile())) {
-      output.write(1);
-      output.getFD().sync();
+  private void runAccess() {
+    try {
+      access.run();
     } catch (IOException _) {
       // A disk that returns an error does not hang.
     }

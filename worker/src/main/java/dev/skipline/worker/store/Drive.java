@@ -52,6 +52,9 @@ public final class Drive implements AutoCloseable {
 
     /** Called after each probe that finds the drive writable. */
     void completeDeletions();
+
+    /** Reads a block of some stored file from the disk, if there is a file. */
+    void readAnyFile() throws IOException;
   }
 
   /** Throws unless the volume belongs to this node. */
@@ -76,7 +79,8 @@ public final class Drive implements AutoCloseable {
   final Path temporaryDirectory;
   private final Listener listener;
   private final WriteGate writeGate;
-  private final DiskStallProbe stallProbe;
+  private final DiskStallProbe writeProbe;
+  private final DiskStallProbe readProbe;
   private final AtomicInteger changeCount = new AtomicInteger();
   private volatile VolumeCheck volumeCheck = () -> {};
   private volatile Health health = new Health(State.FAILED, "");
@@ -104,7 +108,8 @@ public final class Drive implements AutoCloseable {
     this.directory = directory;
     this.listener = listener;
     writeGate = new WriteGate(directory);
-    stallProbe = new DiskStallProbe(directory.resolve("write-probe"), writeGate);
+    writeProbe = DiskStallProbe.createForWrites(directory.resolve("write-probe"), writeGate);
+    readProbe = new DiskStallProbe("reading a stored file", listener::readAnyFile);
     fileDirectory = directory.resolve("files");
     temporaryDirectory = directory.resolve("temporary");
   }
@@ -119,8 +124,14 @@ public final class Drive implements AutoCloseable {
     return writeGate;
   }
 
-  DiskStallProbe getStallProbe() {
-    return stallProbe;
+  /** Returns whether writes or reads hang; see {@link DiskStallProbe#checkStall}. */
+  boolean checkStall() {
+    boolean writesHang = writeProbe.checkStall();
+    return readProbe.checkStall() || writesHang;
+  }
+
+  void recordDurableWrite() {
+    writeProbe.recordProgress();
   }
 
   /** Throws if the drive is out of service or hangs. A read-only one still serves its files. */
@@ -133,7 +144,10 @@ public final class Drive implements AutoCloseable {
           directory,
           current.problem);
     }
-    stallProbe.awaitProbe();
+    // This starts both probes, so that their timeouts overlap.
+    var _ = checkStall();
+    writeProbe.awaitProbe();
+    readProbe.awaitProbe();
   }
 
   public void startProbes() {

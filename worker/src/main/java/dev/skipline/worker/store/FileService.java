@@ -17,7 +17,6 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.storage.disk.DiskScheduler;
-import dev.skipline.storage.io.DiskStallProbe;
 import dev.skipline.storage.io.WriteGate;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -34,7 +33,6 @@ public final class FileService {
 
   private final FileStore store;
   private final Scrubber scrubber;
-  private final DiskStallProbe stallProbe;
 
   /** The temporary files of uploads in progress; those of dead senders expire. */
   private final Cache<UUID, Path> uploads;
@@ -43,7 +41,6 @@ public final class FileService {
     this.store = store;
     this.scrubber = scrubber;
     WriteGate writeGate = store.getDrive().getWriteGate();
-    stallProbe = store.getDrive().getStallProbe();
     uploads =
         Caffeine.newBuilder()
             .expireAfterAccess(UPLOAD_IDLE_TIMEOUT)
@@ -70,7 +67,7 @@ public final class FileService {
   }
 
   private CompletableFuture<Empty> answerPing() {
-    return stallProbe.checkStall()
+    return store.getDrive().checkStall()
         ? CompletableFuture.failedFuture(new SqlException(SqlState.IO_ERROR, "the disk hangs"))
         : CompletableFuture.completedFuture(Empty.INSTANCE);
   }
@@ -112,7 +109,7 @@ public final class FileService {
               SqlState.DATA_CORRUPTED, "uploaded file %s does not match its checksum", file.id());
         }
         store.publishFile(path, file);
-        stallProbe.recordDurableWrite();
+        store.getDrive().recordDurableWrite();
       }
     } finally {
       if (!morePiecesExpected) {

@@ -3,6 +3,7 @@ package dev.skipline.worker.store;
 import static com.google.common.base.Preconditions.checkState;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Striped;
 import dev.skipline.catalog.files.LocalFile;
@@ -83,6 +84,14 @@ public final class FileStore {
               @Override
               public void completeDeletions() {
                 deleteDeferredCopies();
+              }
+
+              @Override
+              public void readAnyFile() throws IOException {
+                Entry entry = Iterables.getFirst(files.values(), null);
+                if (entry != null) {
+                  FileVerifier.readFirstBlock(getPath(entry.file()));
+                }
               }
             });
     drive.openDrive();

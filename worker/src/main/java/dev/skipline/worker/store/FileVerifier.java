@@ -59,6 +59,14 @@ final class FileVerifier {
         });
   }
 
+  /** Reads the first block of a file from the disk, not from the page cache. */
+  static void readFirstBlock(Path path) throws IOException {
+    try (FileChannel channel = openUncached(path);
+        Arena arena = Arena.ofConfined()) {
+      channel.read(allocateAlignedBuffer(arena));
+    }
+  }
+
   private static boolean matchesIdentity(Path path, LocalFile file, ChecksumReader reader)
       throws IOException {
     try {
