@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps commands from overlapping, which would waste their work. Each writes and renews {@code
@@ -28,6 +29,7 @@ final class RepositoryLock implements AutoCloseable {
   private volatile long renewedNanos = System.nanoTime();
   private volatile long renewedMillis = System.currentTimeMillis();
   private volatile boolean hasLapsed;
+  private volatile @Nullable IOException renewalFailure;
 
   RepositoryLock(ObjectStore store, String name) throws IOException {
     this.store = store;
@@ -63,6 +65,11 @@ final class RepositoryLock implements AutoCloseable {
         store.deleteObject(entry.key());
       }
     }
+  }
+
+  /** Returns the failure of the latest renewal that has ended, if it failed. */
+  @Nullable IOException findRenewalFailure() {
+    return renewalFailure;
   }
 
   /** Throws if others may have ignored this lock at any time. */
@@ -101,8 +108,10 @@ final class RepositoryLock implements AutoCloseable {
       while (!closed.await(BackupPolicy.LOCK_RENEWAL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
         try {
           writeLock();
-        } catch (IOException _) {
+          renewalFailure = null;
+        } catch (IOException failure) {
           // The next renewal may succeed, and checkValid fails if none does.
+          renewalFailure = failure;
         }
       }
     } catch (InterruptedException _) {

@@ -7,8 +7,8 @@ import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.CommitConflicts;
 import dev.skipline.catalog.state.LoadRecord;
-import dev.skipline.catalog.state.TransactionConflictException;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
@@ -46,15 +46,15 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
                 .prepareCommit(restrictLoads(state), deletion.retainsRows());
         long rowCount = countRows(commit);
         checkRowCount(rowCount, state);
+        if (commit == null) {
+          return 0;
+        }
         try {
-          if (commit != null) {
-            job.commitWrite(commit, context);
-          }
+          job.commitWrite(commit, context);
           return rowCount;
         } catch (SqlException failure) {
-          if (failure.getState() != SqlState.SERIALIZATION_FAILURE
-              || failure instanceof TransactionConflictException
-              || attempt == MAX_ATTEMPTS) {
+          CommitConflicts.checkRetryable(failure, commit, state);
+          if (attempt == MAX_ATTEMPTS) {
             throw failure;
           }
         }
