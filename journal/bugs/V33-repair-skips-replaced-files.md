@@ -1,6 +1,6 @@
 # V33: repair skipped the replaced files of open snapshots
 
-Found by a model, as a tester of recovery, and by a run of `FaultInjectionTest`, after which commit 5caf7d86 added an exception to the guarantees. That exception is removed. The commit changed no test.
+Found by a model, as a tester of recovery, and by a failure of a fault test, after which commit 5caf7d86 added an exception to the guarantees. That exception is removed. The commit changed no test.
 
 **Symptom.** Compaction replaced the parts of a `REPEATABLE READ` transaction. Three nodes were then lost, each after the cluster had healed. The transaction's next query failed.
 
