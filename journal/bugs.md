@@ -312,3 +312,5 @@ These later rows replace earlier ones of the same ID.
 | V17 (unknown IDs, times and expired days) | [fixed](bugs/V17-erased-rows-return.md), except for retried queries and overwrites, and data of 0.2.0 | RevivalTest | see the file | A copy with unknown IDs refuses new IDs in its days |
 | N401 (limit) | [fixed](bugs/N401-odbc-commit-without-rows.md) | RequestOutcomeTest (seen failing) | none | The broker keeps inserted rows while a savepoint exists |
 | V14 (atomic batch) | [no fix is possible](bugs/V14-load-settings-outlive-failure.md) | RequestOutcomeTest (expected failure) | none | |
+| V33 | [fixed](bugs/V33-repair-skips-replaced-files.md) | `KnownFaultTest.repairCopiesReplacedFileOfOpenSnapshot`, `PartRelocationTest` | passes | a new field in the catalog's snapshot; repair copies more |
+| N405 | [fixed](bugs/N405-hung-reads-block-loads.md) | `KnownFaultTest.nodeWhoseReadsHangIsNotReady`, `HungDiskTest` | not rerun | a probe reads one block in 5 s |
