@@ -137,7 +137,8 @@ class RequestOutcomeTest {
           // A few of these exceed the rows that a load can save.
           executeSql(
               connection,
-              "INSERT INTO outcome_rows VALUES (%d, repeat('x', 1000000) || repeat('y', 1000000))".formatted(id));
+              "INSERT INTO outcome_rows VALUES (%d, repeat('x', 1000000) || repeat('y', 1000000))"
+                  .formatted(id));
           expectedRows.add("0|" + id);
         } else if (choice == 9) {
           assertThat(TestCluster.queryRows(connection, query))
