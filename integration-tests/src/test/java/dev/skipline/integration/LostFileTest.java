@@ -95,6 +95,8 @@ class LostFileTest {
       assertThat(cluster.queryRows(MISSING_SQL))
           .hasSize(2)
           .allMatch(row -> row.startsWith("lost|f|"));
+      assertThatThrownBy(() -> faults.loadRows("t", "load-1", "1,2026-01-01\n"))
+          .hasMessageContaining("DISCARD LOST FILES");
       cluster.executeSql("ALTER TABLE t DISCARD LOST FILES");
       assertThat(queryTotals(faults)).isEqualTo(expected);
       assertThat(cluster.queryRows("SELECT load_id FROM system.loads WHERE incomplete")).isEmpty();

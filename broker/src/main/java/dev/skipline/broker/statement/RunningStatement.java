@@ -146,10 +146,10 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
             : owner.scheduleTask(() -> timed.cancel(createTimeoutError()), timeoutMillis);
   }
 
-  /** Returns what is left of {@link #groupTimeoutMillis}; 0 for no timeout. */
-  private long getRemainingGroupMillis() {
+  /** Returns what is left of {@code limitMillis}, which is 0 for no timeout, as is the result. */
+  private long getRemainingMillis(long limitMillis) {
     long usedMillis = parseMillis + TimeUnit.NANOSECONDS.toMillis(getElapsedNanos());
-    return groupTimeoutMillis == 0 ? 0 : Math.max(1, groupTimeoutMillis - usedMillis);
+    return limitMillis == 0 ? 0 : Math.max(1, limitMillis - usedMillis);
   }
 
   public Instant getStartTime() {
@@ -172,9 +172,17 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   }
 
   /** The broker's settings are current only after the catalog read of a snapshot. */
-  private void readRowLimits() {
+  private void readGroupLimits() {
     WorkloadSettings.Profile group =
         getDatabase().getWorkloadSettings().getGroupProfile(owner.getLoginUser().name());
+    long maxTimeoutMillis = group.getLimit(WorkloadSettings.Limit.MAX_STATEMENT_TIMEOUT);
+    if (maxTimeoutMillis != groupTimeoutMillis) {
+      groupTimeoutMillis = maxTimeoutMillis;
+      long remainingMillis =
+          getRemainingMillis(limitTimeout(settings.getTimeoutMillis(), groupTimeoutMillis));
+      context.resetDeadline(remainingMillis);
+      scheduleTimeout(remainingMillis);
+    }
     long maxReadRowCount = getRowLimit(group, WorkloadSettings.Limit.MAX_ROWS_READ);
     context.getRowReadLimit().setMaxRowCount(maxReadRowCount);
     maxReturnedRowCount = getRowLimit(group, WorkloadSettings.Limit.MAX_ROWS_RETURNED);
@@ -237,7 +245,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
         latest.releaseReference();
       }
       loadVersion = snapshot.snapshot.getLoadVersion();
-      readRowLimits();
+      readGroupLimits();
     }
     return snapshot.snapshot;
   }
@@ -401,7 +409,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     try {
       if (!finished && !isTimeoutPaused && settings.getTimeoutMillis() > 0) {
         isTimeoutPaused = true;
-        long remainingMillis = getRemainingGroupMillis();
+        long remainingMillis = getRemainingMillis(groupTimeoutMillis);
         // A request to a storage node may outlast the fetch that sends it.
         context.resetDeadline(remainingMillis);
         scheduleTimeout(remainingMillis);
@@ -425,7 +433,8 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       context.checkCancellation();
       if (isTimeoutPaused && !finished) {
         isTimeoutPaused = false;
-        scheduleTimeout(limitTimeout(settings.getTimeoutMillis(), getRemainingGroupMillis()));
+        scheduleTimeout(
+            limitTimeout(settings.getTimeoutMillis(), getRemainingMillis(groupTimeoutMillis)));
       }
       return CpuScheduler.getShared()
           .callScheduled(context.getAccount(), () -> context.callBound(step));

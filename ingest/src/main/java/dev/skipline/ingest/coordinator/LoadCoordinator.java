@@ -284,29 +284,72 @@ public final class LoadCoordinator {
           context);
       return;
     }
-    CatalogState state;
+    CatalogState state = readStateOfBuild(projectionName);
+    int projectionId = getProjectionId(state, tableId, projectionName);
+    while (true) {
+      try {
+        Backfill.buildProjection(catalog, client, tableId, projectionId, true, context);
+        return;
+      } catch (RuntimeException failure) {
+        if (abortProjection(tableId, projectionId, projectionName, failure)) {
+          return;
+        }
+        CatalogState latest = catalog.getCachedState();
+        Projection successor = findSuccessor(state.getTable(tableId), projectionId, latest);
+        if (successor == null) {
+          throw failure;
+        }
+        state = latest;
+        projectionId = successor.id();
+      }
+    }
+  }
+
+  private CatalogState readStateOfBuild(String projectionName) {
     try (CatalogLease lease = catalog.readState()) {
-      state = lease.getState();
+      return lease.getState();
     } catch (SqlException failure) {
       throw createUnknownOutcomeError(projectionName, failure);
     }
-    int projectionId = getProjectionId(state, tableId, projectionName);
+  }
+
+  /**
+   * Drops the projection after the {@code failure} of its build, unless it is ready, since other
+   * statements may then have reported that it exists. Returns whether it is ready.
+   */
+  private boolean abortProjection(
+      long tableId, int projectionId, String projectionName, RuntimeException failure) {
     try {
-      Backfill.buildProjection(catalog, client, tableId, projectionId, true, context);
-    } catch (RuntimeException failure) {
-      try {
-        if (catalog.submitCommand(new CatalogCommand.AbortProjection(tableId, projectionId)) == 1) {
-          // It is ready, so other statements may have reported that it exists.
-          return;
-        }
-      } catch (SqlException abortFailure) {
-        if (abortFailure.getState() != SqlState.UNDEFINED_OBJECT
-            && abortFailure.getState() != SqlState.UNDEFINED_TABLE) {
-          throw createUnknownOutcomeError(projectionName, SqlException.from(failure));
-        }
+      return catalog.submitCommand(new CatalogCommand.AbortProjection(tableId, projectionId)) == 1;
+    } catch (SqlException abortFailure) {
+      if (abortFailure.getState() != SqlState.UNDEFINED_OBJECT
+          && abortFailure.getState() != SqlState.UNDEFINED_TABLE) {
+        throw createUnknownOutcomeError(projectionName, SqlException.from(failure));
       }
-      throw failure;
+      // A successor may be newer than the cached state.
+      var _ = readStateOfBuild(projectionName);
+      return false;
     }
+  }
+
+  /** Returns the index with which a change of the cluster columns has replaced one, or null. */
+  private static @Nullable Projection findSuccessor(
+      Table original, int projectionId, CatalogState state) {
+    Table table = state.findTable(original.schema().id());
+    if (table == null
+        || table.schema().clusterColumnIds().equals(original.schema().clusterColumnIds())
+        || !(original.findProjection(projectionId) instanceof Projection.Index replaced)) {
+      return null;
+    }
+    return table.schema().projections().stream()
+        .filter(projection ->
+            projection.id() != projectionId
+                && projection instanceof Projection.Index index
+                && index.name().equals(replaced.name())
+                && index.keyColumnIds().equals(replaced.keyColumnIds())
+                && index.includedColumnIds().equals(replaced.includedColumnIds()))
+        .findFirst()
+        .orElse(null);
   }
 
   private static int getProjectionId(CatalogState state, long tableId, String projectionName) {

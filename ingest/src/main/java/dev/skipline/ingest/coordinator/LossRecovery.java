@@ -27,8 +27,8 @@ import java.util.stream.Collectors;
 /** Discards the lost files of one table, or prepares the loads that replace them. */
 record LossRecovery(Catalog catalog, RpcClient client, long tableId) {
   /**
-   * Marks the load {@code loadId} as incomplete if one of its files is lost, so that resending it
-   * loads it again. Throws if a resend could neither confirm nor replace its rows.
+   * Marks the load {@code loadId} as incomplete if a file with its rows is lost, so that resending
+   * it loads it again. Throws if a resend could neither confirm nor replace its rows.
    */
   void prepareResend(String loadId) {
     try (CatalogLease lease = catalog.readState()) {
@@ -46,9 +46,18 @@ record LossRecovery(Catalog catalog, RpcClient client, long tableId) {
             loadId,
             state.getTable(tableId).schema().name());
       }
-      if (!missingFiles.isEmpty() && !load.incomplete()) {
-        markIncomplete(Set.of(load.loadNumber()));
+      if (missingFiles.isEmpty() || load.incomplete()) {
+        return;
       }
+      if (missingFiles.stream().noneMatch(MissingFile::holdsBaseRows)) {
+        // The mark would outlast a resend that fails, although the load has all its rows.
+        throw SqlException.of(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "load \"%s\" has lost a file but no row (see system.missing_files); run ALTER TABLE %s DISCARD LOST FILES, which builds that file again",
+            loadId,
+            state.getTable(tableId).schema().name());
+      }
+      markIncomplete(Set.of(load.loadNumber()));
     }
   }
 

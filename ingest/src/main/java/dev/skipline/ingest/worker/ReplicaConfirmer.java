@@ -50,7 +50,9 @@ final class ReplicaConfirmer {
     List<StoredFile> files =
         commit.listNewFiles().stream()
             .filter(file ->
-                !file.replicas().stream().allMatch(id -> state.keepsUploads(id, uploadPosition)))
+                file.replicas().size() < state.replicaCount()
+                    || !file.replicas().stream()
+                        .allMatch(id -> state.keepsUploads(id, uploadPosition)))
             .toList();
     Map<FileId, StoredFile> changedFiles = new ConcurrentHashMap<>();
     if (!files.isEmpty()) {
@@ -67,7 +69,7 @@ final class ReplicaConfirmer {
       TaskGroup copies = new TaskGroup(MAX_CONCURRENT_COPIES);
       for (StoredFile file : files) {
         List<Integer> holderIds = FileClient.listHolders(file, copiesByNode);
-        if (holderIds.size() < file.replicas().size()) {
+        if (holderIds.size() < countRequiredReplicas(file)) {
           copies.startTask(
               () -> changedFiles.put(file.id(), replenishFile(file, holderIds, placement)),
               context);
@@ -83,11 +85,16 @@ final class ReplicaConfirmer {
         state.position());
   }
 
+  /** The cluster's replica count may have been raised since the upload. */
+  private int countRequiredReplicas(StoredFile file) {
+    return Math.max(file.replicas().size(), state.replicaCount());
+  }
+
   private StoredFile replenishFile(StoredFile file, List<Integer> holderIds, Placement placement) {
     List<Integer> replicas = new ArrayList<>(holderIds);
     String reason = "too few storage nodes accept files";
     boolean isDiskFull = false;
-    while (replicas.size() < file.replicas().size()) {
+    while (replicas.size() < countRequiredReplicas(file)) {
       StorageNodeInfo target =
           holderIds.isEmpty()
               ? null

@@ -43,7 +43,10 @@ public final class StatementMetrics {
         failure instanceof StackOverflowError
             ? new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
             : SqlException.from(failure);
-    errors.labelValues(error.getState().getCode()).inc();
+    // The load command receives this state for a rerun, which it reports as a success.
+    if (error.getState() != SqlState.DUPLICATE_FILE) {
+      errors.labelValues(error.getState().getCode()).inc();
+    }
     if (error.getState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("Internal error", error);
     }
