@@ -321,12 +321,16 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         .addColumn(
             "overwritten_row_count",
             DataType.BIGINT,
+            row -> row.load().getOverwrites().countOverwrittenRows(row.load().loadVersion()))
+        .addColumn("deleted_row_count", DataType.BIGINT, row -> row.load().countDeletedRows())
+        .addColumn(
+            "replaced_row_count",
+            DataType.BIGINT,
             row ->
                 row.load().getOverwrites().applied().stream()
                     .map(OverwriteHistory.Overwrite::removedRowCount)
                     .reduce(Long::sum)
                     .orElse(null))
-        .addColumn("deleted_row_count", DataType.BIGINT, row -> row.load().countDeletedRows())
         .buildFilteredTable("loads", row -> row.table().schema(), SystemTables::streamLoads);
   }
 

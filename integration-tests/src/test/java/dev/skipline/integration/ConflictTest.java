@@ -13,6 +13,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -214,6 +216,41 @@ class ConflictTest {
         fixture.execute("DROP SCHEMA %s CASCADE".formatted(fixture.schema));
         assertConflicts(fixture, removal.replace("$schema", fixture.schema));
       }
+    }
+  }
+
+  @Test
+  void moveFailsIfItsSourceIsDroppedDuringItsDelete() throws Exception {
+    try (ConflictFixture fixture = createFixture();
+        ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      assertSucceeds(fixture, "BEGIN", "INSERT INTO archive TABLE calls");
+      String delete = "DELETE FROM calls WHERE id IN (SELECT 1 FROM (SELECT pg_sleep(4)) AS delay)";
+      Future<?> move =
+          thread.submit(() -> {
+            assertConflicts(fixture, delete);
+            return null;
+          });
+      cluster.waitUntilResult(
+          "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = '%s'"
+              .formatted(delete),
+          "1");
+      fixture.execute("DROP TABLE calls");
+      move.get();
+    }
+  }
+
+  /** Each step once had the authorizations of all earlier ones, which exceeded a log entry. */
+  @Test
+  void transactionInsertsIntoHundredsOfTables() throws Exception {
+    try (ConflictFixture fixture = createFixture()) {
+      for (String format :
+          List.of("CREATE TABLE region_%d (id int);", "INSERT INTO region_%d VALUES (1);")) {
+        fixture.execute(
+            IntStream.range(0, 700)
+                .mapToObj(format::formatted)
+                .collect(Collectors.joining("", "BEGIN;", "COMMIT")));
+      }
+      assertThat(fixture.queryRows("TABLE region_699")).containsExactly("1");
     }
   }
 

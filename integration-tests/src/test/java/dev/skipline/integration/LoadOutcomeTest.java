@@ -391,6 +391,50 @@ class LoadOutcomeTest {
   }
 
   @Test
+  void loadsCommitAfterTheReplicaCountIsRaised() throws Exception {
+    StorageFaults faults = new StorageFaults(cluster);
+    cluster.executeSql("CREATE TABLE replicated (id integer)");
+    try (Connection pending = cluster.connect();
+        Connection staged = cluster.connect()) {
+      faults.runAdmin("set-replicas", "2");
+      try {
+        executeSql(pending, "BEGIN; INSERT INTO replicated VALUES (1)");
+        executeSql(staged, "BEGIN; INSERT INTO replicated VALUES (2); TABLE replicated");
+      } finally {
+        faults.runAdmin("set-replicas", "3");
+      }
+      executeSql(pending, "COMMIT");
+      executeSql(staged, "TABLE replicated; COMMIT");
+    }
+    assertThat(cluster.queryRows("TABLE replicated")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void indexBuildFollowsAChangeOfTheClusterColumns() throws Exception {
+    cluster.executeSql("CREATE TABLE reclustered AS SELECT 1 AS id, 2 AS tower");
+    String[] nodeIds = {"storage-1", "storage-2", "storage-3"};
+    CompletableFuture<String> build;
+    try (Connection connection = cluster.connect()) {
+      for (String nodeId : nodeIds) {
+        cluster.pauseNode(nodeId);
+      }
+      build = startStatement(cluster.connect(), "CREATE INDEX by_id ON reclustered (id)");
+      cluster.waitUntilResult("SELECT count(*) FROM pg_class WHERE relname = 'by_id'", "1");
+      executeSql(connection, "ALTER TABLE reclustered SET (cluster_by = 'tower')");
+    } finally {
+      for (String nodeId : nodeIds) {
+        cluster.resumeNode(nodeId);
+      }
+    }
+    assertThat(build.join()).isEqualTo(SUCCESS);
+    assertThat(
+            cluster.queryRows(
+                "SELECT indisvalid FROM pg_index WHERE indexrelid = 'by_id'::regclass"))
+        .containsExactly("t");
+    new StorageFaults(cluster).waitUntilHealed();
+  }
+
+  @Test
   void concurrentOverwritesOfAnUnusedIdSucceedOrMayBeRepeated() throws Exception {
     cluster.executeSql("CREATE TABLE overwritten (n int)");
     for (int round = 0; round < 10; round++) {

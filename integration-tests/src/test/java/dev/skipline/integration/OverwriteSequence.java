@@ -104,7 +104,7 @@ final class OverwriteSequence {
     assertThat(
             queryRows(
                 connection,
-                "SELECT overwritten_row_count FROM system.loads WHERE table_name = '%s' AND load_id = '%s'"
+                "SELECT replaced_row_count FROM system.loads WHERE table_name = '%s' AND load_id = '%s'"
                     .formatted(table, id)))
         .containsExactly("" + model.newRemovals.getFirst().rows().size());
     return "overwrite";
@@ -204,6 +204,14 @@ final class OverwriteSequence {
                 .sorted())
         .as("rows after %s", change)
         .isEqualTo(rows.stream().map(row -> row.time() + "|" + row.id()).sorted().toList());
+    assertThat(
+            queryRows(
+                connection,
+                "SELECT load_id, row_count - overwritten_row_count FROM system.loads WHERE table_name = '%s' AND NOT removed"
+                    .formatted(table)))
+        .as("row counts after %s", change)
+        .containsExactlyInAnyOrderElementsOf(
+            model.listLiveLoads().stream().map(load -> load.id + "|" + load.rows.size()).toList());
     List<String> hours = new ArrayList<>();
     rows.stream()
         .collect(

@@ -128,6 +128,25 @@ class RangeOverwriteTest {
   }
 
   @Test
+  void overwrittenRowsAreCountedOnTheLoadThatLostThem() throws Exception {
+    cluster.executeSql("CREATE TABLE readings (day date) WITH (time_column = 'day')");
+    StorageFaults faults = new StorageFaults(cluster);
+    faults.loadRows("readings", "first", "2027-01-01\n2027-01-02\n");
+    faults.loadRows("readings", "second", "2027-01-02\n".repeat(3));
+    cluster.waitUntilResult("SELECT count(*) FROM system.parts WHERE table_name = 'readings'", "2");
+    try (Connection connection = cluster.connect()) {
+      KnownIssues.copyText(
+          connection,
+          "COPY readings FROM STDIN (REPLACE_START '2027-01-02', REPLACE_END '2027-01-03')",
+          "2027-01-02\n");
+    }
+    assertThat(
+            cluster.queryRows(
+                "SELECT overwritten_row_count, coalesce(replaced_row_count, 0) FROM system.loads WHERE table_name = 'readings' ORDER BY load_version"))
+        .containsExactly("1|0", "3|0", "0|4");
+  }
+
+  @Test
   void badInputChangesNothing() throws Exception {
     createTable("refusals", "date");
     cluster.copyCsv("refusals", "2026-03-02,1\n");

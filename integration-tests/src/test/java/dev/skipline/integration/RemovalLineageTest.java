@@ -199,7 +199,6 @@ class RemovalLineageTest {
   }
 
   @Test
-  @ExpectedFailure("N212")
   void expiredStrayRowsOfManyLoadsMakeOnlyTheirOwnLoadIncomplete() throws Exception {
     cluster.executeSql("CREATE TABLE many_strays (day date) WITH (time_column = 'day')");
     String recentRows = (formatDay(0) + "\n").repeat(200);

@@ -130,6 +130,22 @@ class WorkloadGroupTest {
   }
 
   @Test
+  void changedTimeoutAppliesToTheNextStatement() throws Exception {
+    cluster.executeSql("CREATE TABLE delays AS SELECT 1 AS id; CREATE WORKLOAD GROUP timed");
+    cluster.executeSql("CREATE USER tim PASSWORD 'secret' WORKLOAD GROUP timed; GRANT READ TO tim");
+    String change = "ALTER WORKLOAD GROUP timed WITH (max_statement_timeout = %s)";
+    String query = "SELECT pg_sleep(1), count(*) FROM delays";
+    try (Connection tim = connect("broker-1", "tim")) {
+      for (int round = 0; round < 2; round++) {
+        cluster.executeSql(change.formatted("'900ms'"));
+        assertFails("57014", () -> queryRows(tim, query));
+        cluster.executeSql(change.formatted("0"));
+        assertThat(queryRows(tim, query)).hasSize(1);
+      }
+    }
+  }
+
+  @Test
   void rowLimitAppliesToDeletesAndBuilds() throws Exception {
     cluster.executeSql("CREATE TABLE serials (n int) WITH (cluster_by = 'n')");
     cluster.executeSql("INSERT INTO serials SELECT generate_series(1, 200000)");

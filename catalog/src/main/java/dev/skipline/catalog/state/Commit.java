@@ -60,6 +60,8 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotVersion the load version at which the writer chose the removed loads; null if
  *     there are none, and below {@link RowConflicts#FEATURE_LEVEL}
  * @param yieldsToReservations true or null; see {@link #withYield}
+ * @param retainedRows by load number, the stray rows that a retention, or the rows that an
+ *     overwrite, moves to its removal; null if they were not measured
  */
 @Tag(1)
 public record Commit(
@@ -81,7 +83,8 @@ public record Commit(
     @Nullable RangeOverwrite overwrite,
     @Nullable Deletion deletion,
     @Nullable Long snapshotVersion,
-    @Nullable Boolean yieldsToReservations)
+    @Nullable Boolean yieldsToReservations,
+    @Nullable Map<Long, LoadRows> retainedRows)
     implements CatalogCommand {
   /**
    * The rows that a DELETE removes. Only its commit may keep files of removed parts in new ones.
@@ -100,6 +103,13 @@ public record Commit(
 
     public long countRows() {
       return rowCountsByLoad.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
+  /** Some rows of one load. {@code maxTime} is in the unit of the time column. */
+  public record LoadRows(long rowCount, long maxTime) {
+    public LoadRows merge(LoadRows other) {
+      return new LoadRows(rowCount + other.rowCount, Math.max(maxTime, other.maxTime));
     }
   }
 
@@ -227,6 +237,7 @@ public record Commit(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -284,6 +295,10 @@ public record Commit(
 
   public Commit withRetainedParts(List<Part> parts) {
     return copyWith(copy -> copy.retainedParts = parts);
+  }
+
+  public Commit withRetainedRows(@Nullable Map<Long, LoadRows> rowsByLoad) {
+    return copyWith(copy -> copy.retainedRows = rowsByLoad);
   }
 
   public Commit withRestoredRemoval(long removalId) {
@@ -367,7 +382,8 @@ public record Commit(
         copy.overwrite,
         copy.deletion,
         copy.snapshotVersion,
-        copy.yieldsToReservations);
+        copy.yieldsToReservations,
+        copy.retainedRows);
   }
 
   /** The components that a copy may change. */
@@ -387,5 +403,6 @@ public record Commit(
     @Nullable Deletion deletion = deletion();
     @Nullable Long snapshotVersion = snapshotVersion();
     @Nullable Boolean yieldsToReservations = yieldsToReservations();
+    @Nullable Map<Long, LoadRows> retainedRows = retainedRows();
   }
 }

@@ -1,6 +1,7 @@
 package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.FormatMethod;
@@ -254,16 +255,22 @@ final class CommitEditor {
     removed.stream().filter(part -> !part.isStray()).forEach(retained::add);
     long removalId =
         removals.addRemoval(Removal.Kind.RETENTION, table.schema(), List.of(), retained);
+    Map<Long, Commit.LoadRows> rowsByLoad = requireNonNullElse(commit.retainedRows(), Map.of());
     for (Part part : commit.retainedParts()) {
       loads.recordExpiredStrayRows(
-          Set.copyOf(part.loadNumbers()), removalId, (int) computeLastDay(part));
+          Set.copyOf(part.loadNumbers()),
+          removalId,
+          loadNumber -> {
+            Commit.LoadRows rows = rowsByLoad.get(loadNumber);
+            return (int) computeDay(rows == null ? part.maxTime() : rows.maxTime());
+          });
     }
   }
 
-  private long computeLastDay(Part part) {
+  private long computeDay(long time) {
     TypeKind kind =
         table.schema().getColumn(requireNonNull(table.schema().timeColumnId())).type().kind();
-    return Math.floorDiv(part.maxTime(), kind == TypeKind.DATE ? 1 : Timestamps.MICROS_PER_DAY);
+    return Math.floorDiv(time, kind == TypeKind.DATE ? 1 : Timestamps.MICROS_PER_DAY);
   }
 
   /** Retains the rows of {@code loads}, and releases the removed parts that hold other rows too. */
@@ -421,7 +428,7 @@ final class CommitEditor {
       Table changed, int day, Set<Long> removedLoads, Set<Long> restoredLoads) {
     if (commit.retention()) {
       checkExpired(day);
-      commit.retainedParts().forEach(part -> checkExpired(computeLastDay(part)));
+      commit.retainedParts().forEach(part -> checkExpired(computeDay(part.maxTime())));
       return;
     }
     Set<Long> expected = collectLoadNumbers(table, Projection.BASE_ID, day);

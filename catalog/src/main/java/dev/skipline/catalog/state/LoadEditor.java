@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -139,14 +140,15 @@ final class LoadEditor {
     updateLoads(editor, tableId, command.loadNumbers(), LoadRecord::markIncomplete);
   }
 
-  /** Records that retention took stray rows of days up to {@code lastDay} from some loads. */
-  void recordExpiredStrayRows(Set<Long> loadNumbers, long removalId, int lastDay) {
+  /** Records that retention took stray rows from some loads, each up to its last day. */
+  void recordExpiredStrayRows(Set<Long> loadNumbers, long removalId, LongToIntFunction getLastDay) {
     updateLoads(
         editor,
         commit.tableId(),
         loadNumbers,
         load -> {
-          Map<Long, Integer> lastDays = new TreeMap<>(Map.of(removalId, lastDay));
+          Map<Long, Integer> lastDays =
+              new TreeMap<>(Map.of(removalId, getLastDay.applyAsInt(load.loadNumber())));
           load.expiredStrayDays()
               .forEach((id, day) ->
                   lastDays.merge(

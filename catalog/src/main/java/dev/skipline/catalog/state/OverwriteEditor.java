@@ -88,7 +88,8 @@ final class OverwriteEditor {
                         overwrite,
                         requireNonNull(daysByLoad.get(load.loadNumber())).stream()
                             .filter(day -> !hasRows(changed, day, load.loadNumber()))
-                            .toList())));
+                            .toList(),
+                        countRetainedRows(load))));
     if (repetition == null) {
       updateHistories(
           Set.of(commit.writeId()), history -> history.addApplied(overwrite, List.of()));
@@ -104,6 +105,15 @@ final class OverwriteEditor {
                   : history);
     }
     removals.addRemoval(Removal.Kind.OVERWRITE, table.schema(), List.of(), retained);
+  }
+
+  private @Nullable Long countRetainedRows(LoadRecord load) {
+    Map<Long, Commit.LoadRows> rowsByLoad = commit.retainedRows();
+    if (rowsByLoad == null) {
+      return null;
+    }
+    Commit.LoadRows rows = rowsByLoad.get(load.loadNumber());
+    return rows == null ? 0 : rows.rowCount();
   }
 
   /** Fails if a part with rows to overwrite was added after the commit's plan. */

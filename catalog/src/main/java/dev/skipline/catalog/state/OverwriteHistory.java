@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     removal. Removals that no longer exist may have the ID 0. So has an erasure whose condition
  *     has not seen all rows of the load, with the count 0.
  * @param supersedesDeletedRows true if that applied to an earlier load with the same ID; else null
+ * @param overwrittenRowCounts the rows that overwrites have removed from the load, by their {@link
+ *     Overwrite#loadVersion}; null if no overwrite has counted them
  */
 public record OverwriteHistory(
     List<Overwrite> applied,
@@ -32,9 +34,10 @@ public record OverwriteHistory(
     List<Long> reverted,
     List<Integer> emptiedDays,
     Map<Long, Long> deletedRowCounts,
-    @Nullable Boolean supersedesDeletedRows) {
+    @Nullable Boolean supersedesDeletedRows,
+    @Nullable Map<Long, Long> overwrittenRowCounts) {
   static final OverwriteHistory EMPTY =
-      new OverwriteHistory(List.of(), List.of(), List.of(), List.of(), Map.of(), null);
+      new OverwriteHistory(List.of(), List.of(), List.of(), List.of(), Map.of(), null, null);
 
   /**
    * A committed overwrite.
@@ -60,6 +63,7 @@ public record OverwriteHistory(
         collectOverwrites(loads, OverwriteHistory::reverted),
         List.of(),
         Map.of(),
+        null,
         null);
   }
 
@@ -79,7 +83,8 @@ public record OverwriteHistory(
         reverted,
         emptiedDays,
         deletedRowCounts,
-        supersedesDeletedRows);
+        supersedesDeletedRows,
+        overwrittenRowCounts);
   }
 
   OverwriteHistory removeReverted(long firstVersion) {
@@ -89,7 +94,8 @@ public record OverwriteHistory(
         removeAll(reverted, List.of(firstVersion)),
         emptiedDays,
         deletedRowCounts,
-        supersedesDeletedRows);
+        supersedesDeletedRows,
+        overwrittenRowCounts);
   }
 
   OverwriteHistory addReverted(List<Long> firstVersions) {
@@ -99,21 +105,47 @@ public record OverwriteHistory(
         addAll(reverted, firstVersions),
         emptiedDays,
         deletedRowCounts,
-        supersedesDeletedRows);
+        supersedesDeletedRows,
+        overwrittenRowCounts);
   }
 
-  OverwriteHistory recordRemoval(Overwrite overwrite, List<Integer> days) {
+  /** {@code rowCount} is null if the overwrite has not counted the rows of each load. */
+  OverwriteHistory recordRemoval(Overwrite overwrite, List<Integer> days, @Nullable Long rowCount) {
     return new OverwriteHistory(
         applied,
         addAll(removedBy, List.of(overwrite)),
         reverted,
         addAll(emptiedDays, days),
         deletedRowCounts,
-        supersedesDeletedRows);
+        supersedesDeletedRows,
+        withOverwrittenRowCount(overwrite.loadVersion(), rowCount));
+  }
+
+  /** A null {@code rowCount} removes the entry. */
+  private @Nullable Map<Long, Long> withOverwrittenRowCount(
+      long loadVersion, @Nullable Long rowCount) {
+    Map<Long, Long> rowCounts = new TreeMap<>(requireNonNullElse(overwrittenRowCounts, Map.of()));
+    rowCounts.compute(loadVersion, (_, _) -> rowCount);
+    return rowCounts.isEmpty() ? null : rowCounts;
+  }
+
+  /**
+   * Returns the rows that overwrites have removed from a load of {@code loadVersion}, or null if
+   * one has not counted them.
+   */
+  public @Nullable Long countOverwrittenRows(long loadVersion) {
+    Map<Long, Long> rowCounts = requireNonNullElse(overwrittenRowCounts, Map.of());
+    // The load has never had the rows of the earlier overwrites that it inherits.
+    return removedBy.stream()
+            .map(Overwrite::loadVersion)
+            .allMatch(version -> version < loadVersion || rowCounts.containsKey(version))
+        ? rowCounts.values().stream().mapToLong(Long::longValue).sum()
+        : null;
   }
 
   OverwriteHistory recordSupersededDeletion() {
-    return new OverwriteHistory(applied, removedBy, reverted, emptiedDays, deletedRowCounts, true);
+    return new OverwriteHistory(
+        applied, removedBy, reverted, emptiedDays, deletedRowCounts, true, overwrittenRowCounts);
   }
 
   OverwriteHistory recordDeletion(
@@ -122,7 +154,13 @@ public record OverwriteHistory(
     deletedRowCounts.forEach(
         (id, count) -> rowCounts.merge(existingRemovalIds.contains(id) ? id : 0, count, Long::sum));
     return new OverwriteHistory(
-        applied, removedBy, reverted, addAll(emptiedDays, days), rowCounts, supersedesDeletedRows);
+        applied,
+        removedBy,
+        reverted,
+        addAll(emptiedDays, days),
+        rowCounts,
+        supersedesDeletedRows,
+        overwrittenRowCounts);
   }
 
   /**
@@ -142,7 +180,10 @@ public record OverwriteHistory(
         addAll(reverted, restored.stream().map(Overwrite::firstVersion).toList()),
         removeAll(emptiedDays, days),
         rowCounts,
-        supersedesDeletedRows);
+        supersedesDeletedRows,
+        restored.isEmpty()
+            ? overwrittenRowCounts
+            : withOverwrittenRowCount(removal.loadVersion(), null));
   }
 
   private static <T> List<T> addAll(List<T> list, List<T> added) {

@@ -84,7 +84,7 @@ public final class OverwriteRules {
         if (load.loadVersion() < overwrite.firstVersion()
             && overwrite.firstVersion() < load.restoreVersion()
             && mayLackRows(state.getTable(tableId), load, overwrite.range())) {
-          history = history.recordRemoval(overwrite, List.of());
+          history = history.recordRemoval(overwrite, List.of(), null);
         }
       }
       results.add(load.withOverwrites(history));

@@ -10,7 +10,7 @@ import java.sql.Statement;
 final class OverwriteClient {
   private static final String ROW_COUNT_QUERY =
       """
-      SELECT overwritten_row_count, row_count FROM system.loads
+      SELECT replaced_row_count, row_count FROM system.loads
       WHERE load_id = ? AND table_name = (
         SELECT concat_ws('.', nullif(nspname, 'public'), relname)
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ?::regclass)

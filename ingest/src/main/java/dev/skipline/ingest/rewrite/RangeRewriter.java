@@ -9,7 +9,9 @@ import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.Restoration;
 import dev.skipline.catalog.state.TimeRange;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.ingest.worker.LoadMeasurer;
 import dev.skipline.ingest.worker.PartFiles;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
@@ -26,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the commit that overwrites a range of event time, or that restores the overwritten rows.
@@ -36,7 +39,7 @@ public record RangeRewriter(
 
   /**
    * Returns a commit that removes the selected loads' rows in the range and adds {@code newParts}.
-   * A part that lies within the range is retained without being read.
+   * A part that lies within the range is retained without being copied.
    */
   public Commit prepareOverwrite(
       RangeOverwrite overwrite, Predicate<Long> isSelected, List<Part> newParts) {
@@ -76,7 +79,25 @@ public record RangeRewriter(
           plan.deriveProjections(table, day, remaining, holdsAny(collectLoadNumbers(removedParts)));
         });
     kept.addAll(newParts);
-    return createCommit(plan, kept).withRetainedParts(retained).withOverwrite(overwrite);
+    List<Part> overwritten = new ArrayList<>(removed);
+    overwritten.removeAll(Set.copyOf(divided));
+    overwritten.addAll(retained);
+    return createCommit(plan, kept)
+        .withRetainedParts(retained)
+        .withRetainedRows(tryMeasureLoads(overwritten))
+        .withOverwrite(overwrite);
+  }
+
+  /** Returns null if a part is unreadable, since an overwrite is a way to replace lost rows. */
+  private @Nullable Map<Long, Commit.LoadRows> tryMeasureLoads(List<Part> parts) {
+    try {
+      return Compactor.areReadable(parts, state)
+          ? LoadMeasurer.measureLoads(job, state, parts, context)
+          : null;
+    } catch (SqlException _) {
+      context.checkCancellation();
+      return null;
+    }
   }
 
   /**

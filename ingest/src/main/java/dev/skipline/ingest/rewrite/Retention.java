@@ -15,6 +15,7 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.ingest.worker.LoadMeasurer;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -26,7 +27,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * than the retention. Rows without a time never do.
  */
 public final class Retention {
-  /** Bounds the copies that one commit needs; see {@link #separateLoads}. */
-  private static final int MAX_SEPARATED_LOAD_COUNT = 32;
-
   /**
    * The expired rows of a table.
    *
@@ -169,6 +166,7 @@ public final class Retention {
           Commit.of(job.getWriteId(), table.schema(), plan.getRemovedParts(), addedParts)
               .withRetention()
               .withRetainedParts(retainedParts)
+              .withRetainedRows(LoadMeasurer.measureLoads(job, state, retainedParts, context))
               .withRowRevisions(state)
               .withYield(state),
           context);
@@ -214,27 +212,12 @@ public final class Retention {
    */
   private List<Part> copyExpiredRows(WriteJob job, CatalogState state, Expiry expiry) {
     int expiredDay = Part.computeStrayDay(job.getWriteId());
-    Function<Set<Long>, List<Part>> copyLoads =
-        loadNumbers ->
-            copyRows(
-                job,
-                state,
-                expiry.strayParts,
-                loadNumbers,
-                part -> part.withTimes(expiredDay, part.minTime(), expiry.firstKeptTime - 1));
-    return separateLoads(copyLoads.apply(Part.collectLoadNumbers(expiry.strayParts)), copyLoads);
-  }
-
-  /**
-   * Returns the rows of {@code parts} in a part per load, unless there are too many loads. The
-   * catalog takes the last expired day of a load from the part that holds it.
-   */
-  private static List<Part> separateLoads(
-      List<Part> parts, Function<Set<Long>, List<Part>> copyLoads) {
-    Set<Long> loadNumbers = Part.collectLoadNumbers(parts);
-    return loadNumbers.size() <= 1 || loadNumbers.size() > MAX_SEPARATED_LOAD_COUNT
-        ? parts
-        : loadNumbers.stream().flatMap(load -> copyLoads.apply(Set.of(load)).stream()).toList();
+    return copyRows(
+        job,
+        state,
+        expiry.strayParts,
+        Part.collectLoadNumbers(expiry.strayParts),
+        part -> part.withTimes(expiredDay, part.minTime(), expiry.firstKeptTime - 1));
   }
 
   /**

@@ -54,6 +54,7 @@ public final class PartFiles {
         READ_DELETION_VECTOR,
         id -> DeletionVector.decodeFile(Files.readAllBytes(store.checkIdentity(id))));
     RowMatcher.registerHandlers(server, store);
+    LoadMeasurer.registerHandlers(server, store);
   }
 
   private static LoadNumbers readLoadNumbers(
@@ -108,7 +109,7 @@ public final class PartFiles {
     return found;
   }
 
-  private static <Q, R> R callReplica(
+  static <Q, R> R callReplica(
       WriteJob job, CatalogState state, StoredFile file, RpcMethod<Q, R> method, Q request) {
     return callReplica(
         job,

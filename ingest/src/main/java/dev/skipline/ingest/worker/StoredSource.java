@@ -142,7 +142,7 @@ final class StoredSource implements ColumnSource {
     return readLongs(segment, chunk, Column.LOAD_NUMBER);
   }
 
-  private static long[] readLongs(Segment segment, int chunk, Column column) {
+  static long[] readLongs(Segment segment, int chunk, Column column) {
     ColumnChunk values = segment.openColumn(chunk, column.id(), column.type());
     return ((LongVector) values.readVector(0, segment.getRowCount(chunk))).values();
   }
