@@ -88,7 +88,7 @@ public final class RestoreJob {
 
   public Result restoreBackup() throws IOException {
     CatalogState startState = cluster.readUpgradedState();
-    CatalogState preview = selectContents(CatalogState.NO_TABLE_ID, startState.nextProjectionId());
+    CatalogState preview = selectContents(startState, CatalogState.NO_TABLE_ID, startState.nextProjectionId());
     RestoreEditor.checkTarget(startState, preview, selection == null);
     PlacementInput.checkAcceptsFiles(startState);
     Map<FileId, LocalFile> originals = Maps.uniqueIndex(contents.files(), LocalFile::id);
@@ -126,9 +126,10 @@ public final class RestoreJob {
   }
 
   /** Returns what is to be published, with the given IDs if it is one table. */
-  private CatalogState selectContents(long tableId, int firstProjectionId) {
+  private CatalogState selectContents(CatalogState target, long tableId, int firstProjectionId) {
+    CatalogState adapted = BackupState.adaptToTarget(backup, target);
     if (selection == null) {
-      return backup;
+      return adapted;
     }
     String name = selection.name.toStoredName();
     Table table = backup.tables().get(name);
@@ -139,7 +140,7 @@ public final class RestoreJob {
         name,
         backup.tables().keySet());
     RelationName newName = selection.name.equals(selection.newName) ? null : selection.newName;
-    return BackupState.extractTable(backup, table, newName, tableId, firstProjectionId);
+    return BackupState.extractTable(adapted, table, newName, tableId, firstProjectionId);
   }
 
   private long beginWrite(CatalogState state, CatalogState preview) {
@@ -169,7 +170,7 @@ public final class RestoreJob {
     CatalogState state = cluster.readState();
     int firstProjectionId = getRestore(state, writeId).firstProjectionId();
     CatalogState restored =
-        selectContents(requireNonNull(state.openWrites().get(writeId)), firstProjectionId);
+        selectContents(state, requireNonNull(state.openWrites().get(writeId)), firstProjectionId);
     List<Part> parts = BackupState.listParts(restored);
     assignFileIds(writeId, parts, originals, keys);
     long byteCount = CatalogState.countBytes(parts);

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Maps;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.ColumnHistory;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Namespace;
@@ -49,8 +51,48 @@ public final class BackupState {
                   .filter(learned -> learned.mode() != LearnedProjection.Mode.AUTOMATIC)
                   .toList()));
       ColumnRules.releaseDroppedColumns(editor, table.schema().id());
+      if (state.featureLevel() >= LoadRecord.FEATURE_LEVEL) {
+        putLoads(editor, table, UnrecordedErasures.listLoads(state, table));
+      }
     }
     return buildState(editor);
+  }
+
+  /**
+   * Returns {@code backup} as {@code target} must restore it. A backup from below {@link
+   * LoadRecord#FEATURE_LEVEL} omits its complete erasures, so each table counts as having had one.
+   */
+  public static CatalogState adaptToTarget(CatalogState backup, CatalogState target) {
+    if (backup.featureLevel() > target.featureLevel()) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the backup has feature level %d, and the cluster has level %d; finish the upgrade first",
+          backup.featureLevel(),
+          target.featureLevel());
+    }
+    if (backup.featureLevel() >= LoadRecord.FEATURE_LEVEL
+        || target.featureLevel() < LoadRecord.FEATURE_LEVEL) {
+      return backup;
+    }
+    StateEditor editor = createEditor(backup);
+    for (Table table : backup.tables().values()) {
+      putLoads(
+          editor,
+          table,
+          backup.getLoads(table.schema().id()).values().stream()
+              .map(load -> load.recordErasure(table))
+              .toList());
+    }
+    return buildState(editor);
+  }
+
+  private static void putLoads(StateEditor editor, Table table, List<LoadRecord> loads) {
+    long tableId = table.schema().id();
+    editor.loads =
+        editor
+            .loads
+            .minus(tableId)
+            .plus(tableId, TreePMap.from(Maps.uniqueIndex(loads, LoadRecord::loadId)));
   }
 
   /**
@@ -218,9 +260,13 @@ public final class BackupState {
         state, new CatalogEntry("", 0, new CatalogCommand.CommitTransaction(List.of())));
   }
 
-  /** Returns an editor of a state that has only the counters of {@code source}. */
+  /** Returns an editor of a state that has only the counters and feature level of {@code source}. */
   private static StateEditor createEmptyEditor(CatalogState source) {
-    StateEditor editor = createEditor(CatalogState.EMPTY);
+    StateEditor editor =
+        new StateEditor(
+            CatalogState.EMPTY,
+            new CatalogEntry("", 0, new CatalogCommand.RaiseFeatureLevel(source.featureLevel())));
+    editor.applyCommand();
     editor.loadVersion = source.loadVersion();
     editor.nextId = source.nextId();
     editor.nextProjectionId = source.nextProjectionId();

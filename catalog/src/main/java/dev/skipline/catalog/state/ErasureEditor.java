@@ -65,8 +65,15 @@ final class ErasureEditor {
 
   private void addErasure(long tableId, boolean isInLoadRecords) {
     List<Erasure> erasures = new ArrayList<>(editor.erasures.erasures());
-    if (erasures.size() >= MAX_ERASURE_COUNT && erasures.getFirst().phase() == Phase.COMPLETE) {
-      erasures.removeFirst();
+    // UnrecordedErasures needs those that are not in the load records.
+    List<Erasure> evictable =
+        erasures.stream()
+            .filter(erasure ->
+                erasure.isInLoadRecords() != null
+                    || editor.previous.featureLevel() < LoadRecord.FEATURE_LEVEL)
+            .toList();
+    if (evictable.size() >= MAX_ERASURE_COUNT && evictable.getFirst().phase() == Phase.COMPLETE) {
+      erasures.remove(evictable.getFirst());
     }
     String tableName = editor.getTable(tableId).schema().name();
     erasures.add(
