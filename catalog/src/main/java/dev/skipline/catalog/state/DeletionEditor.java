@@ -3,8 +3,6 @@ package dev.skipline.catalog.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.FileId;
@@ -198,11 +196,8 @@ final class DeletionEditor {
 
   private void checkPrecondition(boolean holds, String problem) {
     if (!holds) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not commit the DELETE of write %d: %s",
-          commit.writeId(),
-          problem);
+      throw new StaleCommitException(
+          "could not commit the DELETE of write %s: %s".formatted(commit.writeId(), problem));
     }
   }
 }
