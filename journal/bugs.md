@@ -307,3 +307,5 @@ These later rows replace earlier ones of the same ID.
 | K31 (cursors) | [fixed](bugs/K31-refused-statements.md) | SessionSemanticsTest.statementTimeoutAppliesToEachFetch | passes | none |
 | V32 | [fixed](bugs/V32-rewrites-depend-on-one-node.md) | `LoadFailoverTest`, `KnownFaultTest.temporaryTableIsIndexedAfterDrainOfDeadNode` | all three pass | pings during the slow calls of a rewrite |
 | N470 | [fixed](bugs/N470-large-group-fills-broker.md) | GroupingUnderFaultsTest (seen failing) | the tester's passes | |
+| N471 | [fixed](bugs/N471-backup-of-later-level.md) | UnrecordedErasuresTest (seen failing) | the tester's passes | the target must be finalized |
+| N472 | [fixed after finalize-upgrade](bugs/N472-backup-forgets-early-erasure.md) | UnrecordedErasuresTest (seen failing) | the tester's passes | more refused replacements after an old backup |
