@@ -63,14 +63,15 @@ public final class BackupState {
    * LoadRecord#FEATURE_LEVEL} omits its complete erasures, so each table counts as having had one.
    */
   public static CatalogState adaptToTarget(CatalogState backup, CatalogState target) {
-    if (backup.featureLevel() > target.featureLevel()) {
+    int backupLevel = inferFeatureLevel(backup);
+    if (backupLevel > target.featureLevel()) {
       throw SqlException.of(
           SqlState.FEATURE_NOT_SUPPORTED,
           "the backup has feature level %d, and the cluster has level %d; finish the upgrade first",
-          backup.featureLevel(),
+          backupLevel,
           target.featureLevel());
     }
-    if (backup.featureLevel() >= LoadRecord.FEATURE_LEVEL
+    if (backupLevel >= LoadRecord.FEATURE_LEVEL
         || target.featureLevel() < LoadRecord.FEATURE_LEVEL) {
       return backup;
     }
@@ -84,6 +85,16 @@ public final class BackupState {
               .toList());
     }
     return buildState(editor);
+  }
+
+  /** Some backups store level 0. The coverage of a load record then shows a later level. */
+  private static int inferFeatureLevel(CatalogState backup) {
+    boolean hasCoverage =
+        backup.loads().values().stream()
+            .flatMap(loads -> loads.values().stream())
+            .map(LoadRecord::files)
+            .anyMatch(files -> files != null && files.coverage() != null);
+    return Math.max(backup.featureLevel(), hasCoverage ? LoadRecord.FEATURE_LEVEL : 0);
   }
 
   private static void putLoads(StateEditor editor, Table table, List<LoadRecord> loads) {
