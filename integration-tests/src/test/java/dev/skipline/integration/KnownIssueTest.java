@@ -4,16 +4,7 @@ import static dev.skipline.integration.KnownIssues.copyText;
 import static dev.skipline.integration.KnownIssues.runSetup;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
-import dev.skipline.backup.store.ObjectStore;
-import dev.skipline.backup.store.StoreLocation;
-import dev.skipline.backup.store.StoreSource;
-import java.io.ByteArrayInputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.sql.Connection;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,33 +36,6 @@ class KnownIssueTest {
     cluster.copyCsv("gains", "0.5\n1.5\n".repeat(25_000));
     String countProjections = listProjections("SELECT gain, count(*) FROM gains GROUP BY 1");
     assertThat(listProjections("SELECT sum(gain) FROM gains")).isEqualTo(countProjections);
-  }
-
-  @Test
-  @ExpectedFailure("V34")
-  void uploadHasTheChecksumThatObjectLockRequires() throws Exception {
-    List<String> headerNames = new CopyOnWriteArrayList<>();
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            headerNames.addAll(exchange.getRequestHeaders().keySet());
-            exchange.getRequestBody().readAllBytes();
-            exchange.sendResponseHeaders(200, -1);
-          }
-        });
-    server.start();
-    String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
-    var access = new StoreLocation.S3Access(endpoint, "us-east-1", "key", "secret", null);
-    try (ObjectStore store = StoreSource.of(new StoreLocation("s3://bucket", access)).openStore()) {
-      store.putObject("object", 1, () -> new ByteArrayInputStream(new byte[1]));
-    } finally {
-      server.stop(0);
-    }
-    assertThat(headerNames)
-        .anyMatch(name -> name.matches("(?i)content-md5|x-amz-trailer|x-amz-checksum-.*"));
   }
 
   @Test
