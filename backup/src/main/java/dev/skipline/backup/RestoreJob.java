@@ -88,7 +88,8 @@ public final class RestoreJob {
 
   public Result restoreBackup() throws IOException {
     CatalogState startState = cluster.readUpgradedState();
-    CatalogState preview = selectContents(startState, CatalogState.NO_TABLE_ID, startState.nextProjectionId());
+    CatalogState preview =
+        selectContents(startState, CatalogState.NO_TABLE_ID, startState.nextProjectionId());
     RestoreEditor.checkTarget(startState, preview, selection == null);
     PlacementInput.checkAcceptsFiles(startState);
     Map<FileId, LocalFile> originals = Maps.uniqueIndex(contents.files(), LocalFile::id);

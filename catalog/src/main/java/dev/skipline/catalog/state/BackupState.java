@@ -271,7 +271,9 @@ public final class BackupState {
         state, new CatalogEntry("", 0, new CatalogCommand.CommitTransaction(List.of())));
   }
 
-  /** Returns an editor of a state that has only the counters and feature level of {@code source}. */
+  /**
+   * Returns an editor of a state that has only the counters and feature level of {@code source}.
+   */
   private static StateEditor createEmptyEditor(CatalogState source) {
     StateEditor editor =
         new StateEditor(

@@ -78,7 +78,8 @@ class UnrecordedErasuresTest {
   private void completeErasure(String table) {
     CatalogState state = catalog.getState();
     catalog.changeSchema(
-        new SchemaChange.BeginErasure(state.tables().get(table).schema().id(), state.loadVersion()));
+        new SchemaChange.BeginErasure(
+            state.tables().get(table).schema().id(), state.loadVersion()));
     long erasureId = catalog.getState().erasures().erasures().getLast().id();
     for (var phase :
         List.of(Erasure.Phase.PURGING, Erasure.Phase.CLEARING, Erasure.Phase.VERIFYING)) {
