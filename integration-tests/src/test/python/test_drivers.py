@@ -49,9 +49,7 @@ class DriverTest(unittest.TestCase):
             schema = connection.adbc_get_table_schema("numbers")
             self.assertEqual(schema.names, ["id", "bucket", "label"])
 
-    def test_odbc_fetches_and_lists_indexes(self):
-        run_psql("CREATE TABLE odbc_keys (id integer, name varchar)")
-        run_psql("CREATE INDEX odbc_by_name ON odbc_keys (name, id)")
+    def connect_odbc(self):
         url = urlsplit(URL)
         connection = pyodbc.connect(
             driver=glob.glob("/usr/lib/*/odbc/psqlodbcw.so")[0],
@@ -64,7 +62,34 @@ class DriverTest(unittest.TestCase):
             Fetch=100,
         )
         self.addCleanup(connection.close)
-        cursor = connection.cursor()
+        return connection
+
+    def test_odbc_keeps_rows_after_syntax_error(self):
+        run_psql("CREATE TABLE odbc_kept (id integer)")
+        connection = self.connect_odbc()
+        connection.execute("INSERT INTO odbc_kept VALUES (1)")
+        connection.execute("INSERT INTO odbc_kept VALUES (2)")
+        with self.assertRaises(pyodbc.Error):
+            connection.execute("INSERT INTO odbc_kept VALUE (3)")
+        connection.commit()
+        self.assertEqual(connection.execute("SELECT count(*) FROM odbc_kept").fetchval(), 2)
+
+    def test_odbc_cannot_continue_after_failed_savepoint(self):
+        run_psql("CREATE TABLE odbc_lost (id integer)")
+        connection = self.connect_odbc()
+        connection.execute("INSERT INTO odbc_lost SELECT 1")
+        connection.execute("INSERT INTO odbc_lost SELECT 2")
+        run_psql("CREATE INDEX ON odbc_lost (id)")
+        for _ in range(2):
+            with self.assertRaises(pyodbc.Error):
+                connection.execute("INSERT INTO odbc_lost SELECT 3")
+        with self.assertRaises(pyodbc.Error):
+            connection.commit()
+
+    def test_odbc_fetches_and_lists_indexes(self):
+        run_psql("CREATE TABLE odbc_keys (id integer, name varchar)")
+        run_psql("CREATE INDEX odbc_by_name ON odbc_keys (name, id)")
+        cursor = self.connect_odbc().cursor()
         rows = cursor.execute("SELECT id FROM numbers WHERE id < ? ORDER BY id", 250).fetchall()
         self.assertEqual([row.id for row in rows], list(range(250)))
         self.assertEqual(

@@ -107,11 +107,11 @@ final class SqlSession implements Session {
         transaction.recordLoadAttempt();
       }
       // Drivers expect only a syntax error to prevent a SAVEPOINT. The protocol runs a leading one.
+      int prefixLength = ParsedStatement.findSavepointPrefixLength(sql);
+      String skipped = prefixLength == sql.length() ? sql : sql.substring(prefixLength);
       if (failure.getState() != SqlState.SYNTAX_ERROR
-          && SAVEPOINT_KEYWORD
-              .matcher(sql.substring(ParsedStatement.findSavepointPrefixLength(sql)))
-              .find()) {
-        transaction.recordSavepointFailure();
+          && SAVEPOINT_KEYWORD.matcher(skipped).find()) {
+        recordSavepointFailure(skipped, failure);
       }
       throw failure;
     }
@@ -313,10 +313,12 @@ final class SqlSession implements Session {
                   + new DeleteExecutor(delete, processor)
                       .deleteRows(parameters, statement, transaction),
               statement);
-      case SqlStatement.CreateTableAs create ->
-          finishCommand(
-              new InsertExecutor(statement, processor, transaction).createTable(create, parameters),
-              statement);
+      case SqlStatement.CreateTableAs create -> {
+        String tag =
+            new InsertExecutor(statement, processor, transaction).createTable(create, parameters);
+        transaction.recordCreationLoad();
+        yield finishCommand(tag, statement);
+      }
       case SqlStatement.Definition definition -> {
         transaction.checkWritable();
         DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
@@ -467,8 +469,22 @@ final class SqlSession implements Session {
       }
       transaction.createSavepoint(name);
     } catch (RuntimeException | Error failure) {
-      transaction.recordSavepointFailure();
+      recordSavepointFailure(name, failure);
       throw failure;
+    }
+  }
+
+  /** {@code text} has the name of the savepoint. */
+  private void recordSavepointFailure(String text, Throwable failure) {
+    transaction.recordSavepointFailure();
+    if (ParsedStatement.hasOdbcSavepoint(text)
+        && transaction.getStatus() == TransactionStatus.IN_BLOCK) {
+      // Otherwise the application would go on to commit without its earlier statements.
+      control.terminateSession(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because the driver's SAVEPOINT failed, which has rolled back the whole transaction: "
+                  + SqlException.from(failure).getMessage()));
     }
   }
 

@@ -20,13 +20,24 @@ public record ParsedStatement(
   private static final Pattern SAVEPOINT_PREFIX =
       Pattern.compile("(?i)(?:\\s*+(?:SAVEPOINT|RELEASE(?: SAVEPOINT)?) \\w++\\s*+;){0,4}");
 
+  private static final Pattern ODBC_SAVEPOINT = Pattern.compile("(?i)\\b_(?:EXEC|per_query)_SVP_");
+
+  /**
+   * Returns whether {@code text} names a savepoint of psqlODBC. If such a savepoint is not set,
+   * that driver rolls back, begins another transaction and reports the failure of only one
+   * statement.
+   */
+  public static boolean hasOdbcSavepoint(String text) {
+    return ODBC_SAVEPOINT.matcher(text).find();
+  }
+
   /** Returns the length of the SAVEPOINT and RELEASE statements at the start of {@code sql}. */
   public static int findSavepointPrefixLength(String sql) {
     Matcher prefix = SAVEPOINT_PREFIX.matcher(sql);
     return prefix.lookingAt() ? prefix.end() : 0;
   }
 
-  /** Whether it is a load, which uses up the session's load settings. */
+  /** Whether it is a load, whose failure uses up the session's load settings. */
   public boolean addsRows() {
     return statement instanceof SqlStatement.CopyFrom
         || statement instanceof SqlStatement.Insert

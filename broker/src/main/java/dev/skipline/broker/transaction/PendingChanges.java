@@ -162,7 +162,7 @@ final class PendingChanges {
           // The load adds its authorizations, which the steps of other loads must not repeat.
           context.runAuthorized(
               context.listAuthorizations(),
-              () -> stageChanges(Long.MAX_VALUE, () -> pending.openLoad(context).commit(context)));
+              () -> stageChanges(Long.MAX_VALUE, () -> pending.commitLoad(context)));
         } finally {
           // A failure ends the load too, so only a rollback to a mark before it can succeed.
           stagedLoads.add(
@@ -242,7 +242,8 @@ final class PendingChanges {
     if (pending == null) {
       checkNewLoad(table, settings);
       pending =
-          new PendingLoad(database, table, settings, savesRows ? new SavedRows(context) : null);
+          new PendingLoad(
+              database, table, settings, savesRows ? new SavedRows(context) : null, context);
       loadsByTable.put(table.id(), pending);
       if (savesRows) {
         savingLoads.add(pending);
@@ -280,9 +281,7 @@ final class PendingChanges {
     } else if (loadsByTable.size() == 1
         && stagedLoads.isEmpty()
         && database.getStagedCount() == 0) {
-      loadVersion =
-          OptionalLong.of(
-              loadsByTable.values().iterator().next().openLoad(context).commit(context));
+      loadVersion = OptionalLong.of(loadsByTable.values().iterator().next().commitLoad(context));
     } else {
       stageLoads(_ -> true, context);
       checkNotRepeated();

@@ -37,16 +37,49 @@ final class PendingLoad {
       SessionDatabase database,
       TableSchema table,
       LoadSettings settings,
-      @Nullable SavedRows savedRows) {
+      @Nullable SavedRows savedRows,
+      QueryContext context) {
     this.database = database;
     this.table = table;
     this.settings = settings;
     this.savedRows = savedRows;
-    load = beginLoad();
+    load = beginLoad(context);
   }
 
-  private TableLoad beginLoad() {
-    return database.beginLoad(table, settings.loadId(), List.copyOf(settings.getReplacedLoadIds()));
+  private TableLoad beginLoad(QueryContext context) {
+    try {
+      return database.beginLoad(
+          table, settings.loadId(), List.copyOf(settings.getReplacedLoadIds()));
+    } catch (SqlException failure) {
+      throw convertFailure(failure, context);
+    }
+  }
+
+  /** Commits or stages the load, and returns the load version. */
+  long commitLoad(QueryContext context) {
+    TableLoad opened = openLoad(context);
+    try {
+      return opened.commit(context);
+    } catch (SqlException failure) {
+      throw convertFailure(failure, context);
+    }
+  }
+
+  /**
+   * If another table has replaced the dropped one, the transaction succeeds when it is repeated.
+   */
+  private SqlException convertFailure(SqlException failure, QueryContext context) {
+    if (failure.getState() != SqlState.UNDEFINED_TABLE) {
+      return failure;
+    }
+    try (Snapshot snapshot = database.openSnapshot(context)) {
+      return snapshot.getTables().containsKey(table.name())
+          ? SqlException.of(
+              SqlState.SERIALIZATION_FAILURE,
+              "table \"%s\" was replaced after this transaction began to add rows to it; repeat the transaction",
+              table.name())
+          : failure;
+    }
   }
 
   /** Returns whether all its inputs are saved, so that a rollback can restore this state. */
@@ -60,7 +93,7 @@ final class PendingLoad {
       return load;
     }
     SavedRows rows = requireNonNull(savedRows);
-    TableLoad opened = beginLoad();
+    TableLoad opened = beginLoad(context);
     try (Snapshot snapshot = database.openCachedSnapshot()) {
       TableSchema current = snapshot.findTable(table.id());
       if (current == null || !rows.fitsColumns(current.columns())) {

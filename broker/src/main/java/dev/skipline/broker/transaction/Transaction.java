@@ -94,6 +94,11 @@ public final class Transaction {
   /** The settings of the latest COPY or INSERT since the last load ended; null without one. */
   private @Nullable LoadSettings attemptedLoad;
 
+  /** The statements that have tried to add rows, without each successful CREATE TABLE AS. */
+  private int loadAttemptCount;
+
+  private boolean hasCreationLoad;
+
   /** The settings of the previous transaction's load, if that may be the first part of a batch. */
   private @Nullable LoadSettings splitBatch;
 
@@ -450,6 +455,16 @@ public final class Transaction {
    */
   public void recordLoadAttempt() {
     attemptedLoad = LoadSettings.of(getSettings());
+    loadAttemptCount++;
+  }
+
+  /**
+   * Records the success of CREATE TABLE AS. It leaves the load settings to the next load, which may
+   * copy the new table's rows.
+   */
+  public void recordCreationLoad() {
+    hasCreationLoad = true;
+    loadAttemptCount--;
   }
 
   /**
@@ -518,7 +533,10 @@ public final class Transaction {
   public void end(boolean keepsSettings) {
     List<LoadSettings> loads = changes.listLoadSettings();
     splitBatch = null;
-    if (keepsSettings && !loads.isEmpty()) {
+    if (keepsSettings && hasCreationLoad && loadAttemptCount == 0) {
+      committed = settings.discardLocalValues();
+      attemptedLoad = null;
+    } else if (keepsSettings && !loads.isEmpty()) {
       if (status == TransactionStatus.IDLE && !loads.getLast().values().isEmpty()) {
         retriedTableIds.addAll(changes.collectRetriedTableIds());
         if (SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount())) {
@@ -540,6 +558,8 @@ public final class Transaction {
     savepoints.clear();
     cursors.endTransaction(keepsSettings);
     hasImplicitChange = false;
+    hasCreationLoad = false;
+    loadAttemptCount = 0;
     hasQuery = false;
     hasMetadataChange = false;
     hasSavepointFailure = false;

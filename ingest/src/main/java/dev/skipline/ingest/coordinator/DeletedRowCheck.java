@@ -13,6 +13,7 @@ import dev.skipline.catalog.state.LoadedFiles.Coverage;
 import dev.skipline.catalog.state.OverwriteRules;
 import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.SourceSummary;
+import dev.skipline.catalog.state.UnrecordedErasures;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
@@ -56,7 +57,7 @@ final class DeletedRowCheck {
     this.commit = commit;
     load = requireNonNull(commit.load());
     schema = state.getTable(commit.tableId()).schema();
-    loads = RevivalCheck.listLoads(state, state.getTable(commit.tableId()));
+    loads = UnrecordedErasures.listLoads(state, state.getTable(commit.tableId()));
     loads.stream().filter(this::isTarget).forEach(targets::add);
     presentFiles =
         targets.stream()

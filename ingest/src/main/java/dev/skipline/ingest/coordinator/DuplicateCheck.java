@@ -6,6 +6,7 @@ import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.UniqueFile;
+import dev.skipline.catalog.state.UnrecordedErasures;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
@@ -158,7 +159,7 @@ final class DuplicateCheck {
   }
 
   private List<LoadRecord> listLoads(CatalogState state) {
-    return RevivalCheck.listLoads(state, state.getTable(recovery.tableId()));
+    return UnrecordedErasures.listLoads(state, state.getTable(recovery.tableId()));
   }
 
   private boolean hasOrHadContent(LoadRecord load) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
-import dev.skipline.catalog.state.Erasure;
 import dev.skipline.catalog.state.LoadExpiry;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
@@ -158,28 +157,6 @@ final class RevivalCheck {
           "the load has rows of days whose load records have expired, so it may repeat a load whose rows were removed or erased; %s",
           PossibleDuplicates.EXPIRY_REMEDY);
     }
-  }
-
-  /**
-   * Returns the load records of {@code table} as if its erasures from below {@link
-   * LoadRecord#FEATURE_LEVEL} were repeated now, since nothing shows which rows those have seen.
-   */
-  static List<LoadRecord> listLoads(CatalogState state, Table table) {
-    long tableId = table.schema().id();
-    long lastErasureId =
-        state.erasures().erasures().stream()
-            .filter(erasure -> erasure.tableId() == tableId && erasure.isInLoadRecords() == null)
-            .mapToLong(Erasure::id)
-            .max()
-            .orElse(0);
-    return state.getLoads(tableId).values().stream()
-        .map(load ->
-            load.loadNumber() < lastErasureId
-                ? load.recordErasure(table)
-                : load.rootNumbers().stream().anyMatch(root -> root < lastErasureId)
-                    ? load.recordSupersededErasure()
-                    : load)
-        .toList();
   }
 
   /**

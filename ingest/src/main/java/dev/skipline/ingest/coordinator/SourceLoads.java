@@ -4,6 +4,7 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.Removal;
+import dev.skipline.catalog.state.UnrecordedErasures;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ record SourceLoads(List<LoadRecord> copies, List<LoadRecord> sources, boolean ha
   private static @Nullable List<LoadRecord> findAllLoads(CatalogState state, long tableId) {
     Table table = state.findTable(tableId);
     if (table != null) {
-      return RevivalCheck.listLoads(state, table);
+      return UnrecordedErasures.listLoads(state, table);
     }
     return state.retained().removals().values().stream()
         .filter(removal ->

@@ -175,10 +175,33 @@ class RequestOutcomeTest {
       executeSql(connection, "BEGIN; SAVEPOINT a; INSERT INTO outcome_log VALUES (1); SAVEPOINT b");
       executeSql(connection, "INSERT INTO outcome_log VALUES (2); ROLLBACK TO b");
       cluster.executeSql(change);
-      assertSqlState(
-          () -> executeSql(connection, "COMMIT"), change.startsWith("DROP") ? "42P01" : "40001");
+      assertSqlState(() -> executeSql(connection, "COMMIT"), "40001");
     }
     assertThat(cluster.queryRows("TABLE outcome_log")).isEmpty();
+  }
+
+  @Test
+  void loadConflictsWithTheReplacementOfItsTable() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "BEGIN; INSERT INTO outcome_log VALUES (1)");
+      cluster.executeSql("DROP TABLE outcome_log; CREATE TABLE outcome_log (id integer)");
+      assertSqlState(() -> executeSql(connection, "COMMIT"), "40001");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TEMP", ""})
+  void createTableAsLeavesTheLoadSettingsToTheNextLoad(String kind) throws Exception {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try (Connection connection = cluster.connect()) {
+        executeSql(connection, "SET skipline.load_id = 'day'");
+        executeSql(connection, "CREATE " + kind + " TABLE outcome_batch AS SELECT 1 AS id");
+        executeSql(connection, "INSERT INTO outcome_log TABLE outcome_batch");
+        executeSql(connection, "DROP TABLE outcome_batch");
+        assertThat(TestCluster.queryRows(connection, "SHOW skipline.load_id")).containsExactly("");
+      }
+    }
+    assertThat(cluster.queryRows("TABLE outcome_log")).containsExactly("1");
   }
 
   @Test

@@ -267,9 +267,11 @@ final class QueryProtocol implements AutoCloseable {
     } catch (SqlException failure) {
       // PostgreSQL raises any other error only after the statements before it, and drivers rely on
       // that.
-      int prefixLength = ParsedStatement.findSavepointPrefixLength(sql);
-      if (failure.getState() != SqlState.SYNTAX_ERROR && prefixLength > 0) {
-        for (ParsedStatement savepoint : session.parseStatements(sql.substring(0, prefixLength))) {
+      String prefix = sql.substring(0, ParsedStatement.findSavepointPrefixLength(sql));
+      if (failure.getState() == SqlState.SYNTAX_ERROR
+          ? ParsedStatement.hasOdbcSavepoint(prefix)
+          : !prefix.isEmpty()) {
+        for (ParsedStatement savepoint : session.parseStatements(prefix)) {
           try (Portal portal = createSimplePortal(sql, savepoint)) {
             completeCommand(
                 portal, requireNonNull(portal.execute(reader, writer, Long.MAX_VALUE, false)));
