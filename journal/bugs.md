@@ -316,3 +316,9 @@ These later rows replace earlier ones of the same ID.
 | V14 (atomic batch) | [no fix is possible](bugs/V14-load-settings-outlive-failure.md) | RequestOutcomeTest (expected failure) | none | |
 | V33 | [fixed](bugs/V33-repair-skips-replaced-files.md) | `KnownFaultTest.repairCopiesReplacedFileOfOpenSnapshot`, `PartRelocationTest` | passes | a new field in the catalog's snapshot; repair copies more |
 | N405 | [fixed](bugs/N405-hung-reads-block-loads.md) | `KnownFaultTest.nodeWhoseReadsHangIsNotReady`, `HungDiskTest` | not rerun | a probe reads one block in 5 s |
+| V40 | [fixed](bugs/V40-needless-errors-of-concurrent-changes.md) | LoadOutcomeTest, ConflictTest, RequestOutcomeTest | see the file | |
+| V41 | [fixed](bugs/V41-misreported-state.md) | RangeOverwriteTest, LostFileTest, StatementMetricsTest, WorkloadGroupTest | see the file | An overwrite reads two columns of the merged parts in its range |
+| N212 (many loads) | [fixed](bugs/N212-load-incomplete-through-shared-part.md) | RemovalLineageTest (seen failing) | none | One scan instead of a copy per load |
+| N417 | [fixed](bugs/N417-isolation-change-hides-own-rows.md) | RequestOutcomeTest | see the file | |
+| N418 | [fixed](bugs/N418-odbc-continues-after-failed-savepoint.md) | test_drivers.py | see the file | The connection ends |
+| N419 | [fixed](bugs/N419-create-table-as-uses-up-load-id.md) | RequestOutcomeTest | see the file | The ID stays set after CREATE TABLE AS |

@@ -6,13 +6,10 @@ those of only one load. Both were listed.
 
 **Cause.** The catalog takes a load's last expired day from its part, which the loads shared; see [N3](N3-reload-after-retention.md).
 
-**Fix.** Retention writes the expired stray rows of each load to a part of its own. No command or format changes.
+**Fix.** Retention reads the last time of each load in the expired stray rows, and its commit carries them as `Commit.retainedRows`, from feature level 6.
 
-**Test.** `RemovalLineageTest.expiredStrayRowsOfAnotherLoadDoNotMakeLoadIncomplete` failed without the fix.
+**Replaced.** The first fix wrote each load's rows to a part of its own. Each copy read the whole source, so it stopped at 32 loads.
 
-**Cost.** One more copy per load whose stray rows expire.
+**Tests.** `RemovalLineageTest.expiredStrayRowsOfAnotherLoadDoNotMakeLoadIncomplete` and `expiredStrayRowsOfManyLoadsMakeOnlyTheirOwnLoadIncomplete` failed before.
 
-**Remaining.** If stray rows of over 32 loads expire at once, they still share a part, since each copy reads the whole
-source part. Such a load can be listed without need. Resending it changes no result.
-
-**Expected failure** for the open part: `RemovalLineageTest.expiredStrayRowsOfManyLoadsMakeOnlyTheirOwnLoadIncomplete`.
+**Cost.** One scan of two columns of the expired stray rows. Before `finalize-upgrade`, loads share their part's last day.

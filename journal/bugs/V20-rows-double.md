@@ -17,7 +17,7 @@ Refusing every file near the days of a copy: the first hourly load after a swap 
 A record of 0.2.0 has only the entry of the spelling that it saw. In a table with such a record, a file is therefore also looked up with its numbers padded: some to two digits, or all to one width
 of up to six. Those entries are not stored. `paddedPartitionValueOfEarlierReleaseIsRecognized` was an expected failure.
 
-**Remaining.** Other spellings that 0.2.0 saw, such as `day=20270108`, are not recognized under the usual one. A copy made before feature level 6 names no source, so it refuses a file near its days that has no load ID.
+**Remaining.** Other spellings that 0.2.0 saw, such as `day=20270108`, are not recognized under the usual one. Its entry is a hash of bytes and spelling together, so only a guess can match it, and refusing every partitioned file of its days would stop hourly loads after the upgrade. A copy made before feature level 6 names no source, so it refuses a file near its days that has no load ID.
 
 **Tests.** In `RevivalTest`, `resendOmitsARangeThatWasOverwrittenWhileItsLoadWasDropped`, `spellingOfAPartitionValueDoesNotMakeAFileNew` and the seeded test failed on 906d618a.
 `copyOfATableKeepsRecognizingItsFiles` has the swap, and `UnrecognizedRerunTest` the partial records.

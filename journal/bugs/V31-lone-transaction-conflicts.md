@@ -32,9 +32,9 @@ no concurrent change is the cause, and the statement fails with `XX000`, which t
 **Symptom.** A lone `DELETE` once failed with "part is no longer live".
 
 **Cause.** The compactor looked for reservations in its cached state, and then committed. A `DELETE` could reserve and stage in between. The compactor also compared only its own sources,
-although a `DELETE` replaces other parts of the day. Retention ignored reservations.
+although a `DELETE` replaces other parts of the day. Retention ignored reservations. So did the leader's rebuild of an index after a change of `cluster_by`, as a model found as a tester.
 
-**Fix.** Both set `Commit.yieldsToReservations`, a new stored field of feature level 6. The catalog refuses such a commit while another write has reserved a load of one of its days.
+**Fix.** All three set `Commit.yieldsToReservations`, a new stored field of feature level 6. The catalog refuses such a commit while another write has reserved a load of one of its days.
 Without the field, old entries would replay differently, and the commits that isolate reserved loads would be refused too.
 
 **Tests.** `CatalogStateTest.violatedInvariantIsNotReportedAsConflict` extends the expected failure, and `backgroundCommitYieldsToAReservationInItsDay` has the race.

@@ -116,8 +116,8 @@ public final class Transaction {
   /** What every statement of a REPEATABLE READ transaction reads, from the first on. */
   private @Nullable SharedSnapshot snapshot;
 
-  /** After a change, an implicit transaction reads the latest version, which includes it. */
-  private boolean hasImplicitChange;
+  /** After a change, a transaction reads the latest version, which includes it. */
+  private boolean hasChange;
 
   /**
    * Whether a SAVEPOINT or ROLLBACK TO has failed where PostgreSQL's cannot. A driver that issues
@@ -172,7 +172,7 @@ public final class Transaction {
   }
 
   private boolean isRepeatableRead() {
-    return (status != TransactionStatus.IDLE || !hasImplicitChange)
+    return !hasChange
         && settings
             .effective
             .getValue(Setting.TRANSACTION_ISOLATION)
@@ -193,8 +193,9 @@ public final class Transaction {
 
   /** Call before a statement that changes data or definitions chooses its snapshot. */
   public void beginChange() {
-    if (status == TransactionStatus.IDLE) {
-      hasImplicitChange = true;
+    // A REPEATABLE READ block refuses the change instead.
+    if (status == TransactionStatus.IDLE || (snapshot == null && !isRepeatableRead())) {
+      hasChange = true;
       releaseSnapshot();
     }
   }
@@ -366,8 +367,9 @@ public final class Transaction {
   public void setValue(Setting setting, @Nullable String value, boolean local) {
     String newValue = value == null ? defaults.getValue(setting) : value;
     if (setting == Setting.TRANSACTION_ISOLATION
-        && snapshot != null
-        && !setting.parseValue(newValue).equals(SettingValues.REPEATABLE_READ)) {
+        && (setting.parseValue(newValue).equals(SettingValues.REPEATABLE_READ)
+            ? hasChange
+            : snapshot != null)) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
@@ -443,7 +445,7 @@ public final class Transaction {
     if (snapshot == null) {
       setValue(
           Setting.TRANSACTION_ISOLATION,
-          settings.effective.getValue(Setting.TRANSACTION_ISOLATION),
+          getSettings().getValue(Setting.TRANSACTION_ISOLATION),
           true);
     }
     startTime = getStartTime();
@@ -557,7 +559,7 @@ public final class Transaction {
     startTime = null;
     savepoints.clear();
     cursors.endTransaction(keepsSettings);
-    hasImplicitChange = false;
+    hasChange = false;
     hasCreationLoad = false;
     loadAttemptCount = 0;
     hasQuery = false;

@@ -181,6 +181,20 @@ class RequestOutcomeTest {
   }
 
   @Test
+  void transactionWithAChangeCannotBecomeRepeatableRead() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "BEGIN; INSERT INTO outcome_log VALUES (1)");
+      assertSqlState(
+          () -> executeSql(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"), "25001");
+      executeSql(connection, "ROLLBACK");
+      executeSql(connection, "SET default_transaction_isolation = 'repeatable read'");
+      executeSql(connection, "INSERT INTO outcome_log VALUES (2); BEGIN");
+      assertThat(TestCluster.queryRows(connection, "TABLE outcome_log")).containsExactly("2");
+      executeSql(connection, "ROLLBACK");
+    }
+  }
+
+  @Test
   void loadConflictsWithTheReplacementOfItsTable() throws Exception {
     try (Connection connection = cluster.connect()) {
       executeSql(connection, "BEGIN; INSERT INTO outcome_log VALUES (1)");
