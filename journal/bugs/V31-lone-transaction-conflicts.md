@@ -39,5 +39,6 @@ Without the field, old entries would replay differently, and the commits that is
 
 **Tests.** `CatalogStateTest.violatedInvariantIsNotReportedAsConflict` extends the expected failure, and `backgroundCommitYieldsToAReservationInItsDay` has the race.
 In `ConflictTest`, `sessionThatRunsAloneNeverConflicts` is seeded, and `retentionWaitsForAnUncommittedDelete` has retention.
+The other seeded tests accept only listed errors of a lone session, and none lists `40001`.
 
 **Cost.** Expired days stay while a transaction or a replacement has reserved one of their loads. A refused commit is applied once more on its broker. Before `finalize-upgrade` the race remains.
