@@ -302,7 +302,7 @@ These later rows replace earlier ones of the same ID.
 | V31 (invariants, background commits) | [fixed](bugs/V31-lone-transaction-conflicts.md) from feature level 6 | CatalogStateTest, ConflictTest | none | Retention waits for a transaction that has reserved a load of an expired day |
 | N406 | [fixed](bugs/N406-node-restart-fails-waiting-shard.md) | KnownFaultTest | not rerun | |
 | N413 | [fixed](bugs/N413-shard-of-removed-load-waits.md) | LoadOutcomeTest | not rerun | The refusal takes 20 s |
-| V3 (shards) | [fixed](bugs/V3-rename-splits-load.md) unless a shard's write begins between the lookup and the swap | NameResolutionTest (seen failing) | none | Up to three more small calls per waiting shard |
+| V3 (shards) | [fixed](bugs/V3-rename-splits-load.md) for a swap by renames | NameResolutionTest (seen failing) | none | Up to three more small calls per waiting shard |
 | V42 | [fixed](bugs/V42-inferred-types-and-names.md) | WriteDifferentialTest, DeleteTest, NamespaceClientTest, syntax.sql | 6 pass | computed `numeric` columns of CREATE TABLE AS have 38 digits |
 | V43 | [fixed](bugs/V43-pg-dump-archives-and-views.md) | NamespaceClientTest.restoresViewsFromAnArchive | 2 pass | none |
 | V46 | [fixed](bugs/V46-small-refusals.md) | NamespaceClientTest, SessionSemanticsTest | none | none |
@@ -320,5 +320,5 @@ These later rows replace earlier ones of the same ID.
 | V41 | [fixed](bugs/V41-misreported-state.md) | RangeOverwriteTest, LostFileTest, StatementMetricsTest, WorkloadGroupTest | see the file | An overwrite reads two columns of the merged parts in its range |
 | N212 (many loads) | [fixed](bugs/N212-load-incomplete-through-shared-part.md) | RemovalLineageTest (seen failing) | none | One scan instead of a copy per load |
 | N417 | [fixed](bugs/N417-isolation-change-hides-own-rows.md) | RequestOutcomeTest | see the file | |
-| N418 | [fixed](bugs/N418-odbc-continues-after-failed-savepoint.md) | test_drivers.py | see the file | The connection ends |
-| N419 | [fixed](bugs/N419-create-table-as-uses-up-load-id.md) | RequestOutcomeTest | see the file | The ID stays set after CREATE TABLE AS |
+| N418 | [fixed](bugs/N418-odbc-continues-after-failed-savepoint.md) | test_drivers.py | see the file | |
+| N419 | [fixed](bugs/N419-create-table-as-uses-up-load-id.md) | RequestOutcomeTest | see the file | The load of CREATE TABLE AS has no name |

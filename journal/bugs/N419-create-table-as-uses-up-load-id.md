@@ -4,7 +4,8 @@ Found by a model, as a tester.
 
 - **Symptom.** A script set a load ID, created a staging table by a query, and inserted its rows into the target, all in autocommit. A rerun doubled the rows.
 - **Cause.** The rows of `CREATE TABLE AS` are a load, whose commit cleared the settings. The manual gives them to the next `COPY` or `INSERT`.
-- **Fix.** Its load still gets the ID, but a transaction with no other load leaves the settings in place.
+- **Fix.** It neither has nor clears the settings.
+- **What failed.** The first fix gave it the ID and left it set. A model, as a tester, showed that a following `INSERT` that replaces its own ID then removed the created rows.
 - **Test.** `RequestOutcomeTest.createTableAsLeavesTheLoadSettingsToTheNextLoad`
-- **Cost.** A following `INSERT` into the new table itself has the same ID, and fails with `23505` unless the ID is reset.
+- **Cost.** Its load has a generated ID. To name it, create the table and then insert.
 - **Case.** The tester's `create_table_as_uses_up_load_settings`

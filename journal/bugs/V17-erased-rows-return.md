@@ -104,9 +104,12 @@ A model, as a tester, found the last on processes too: after a swap with `AT TIM
 
 | Option | Why not |
 |---|---|
-| Refuse every ID whenever the list is missing | A staging table that has had 43 loads and is dropped would stop all loads with an ID into a table without a time column. Only a source older than the table counts. |
+| Refuse every ID whenever the list is missing | A staging table that has had 43 loads and is dropped would stop all loads with an ID into a table without a time column. In such a table, only a source older than it counts. |
 | A Bloom filter of the IDs | Each false positive fails a scheduled load, for ever in a table without a time column. |
 | The long list in every copy | 114 KiB per hourly query of 13 months of loads |
+
+A model that tested this fix found two gaps, which the tests now have. Local times east of UTC were of the day after the copy, and so passed for new. And the age of the source first counted in every table,
+which missed two tables that alternate.
 
 **Tests.** In `RevivalTest`: `retryDoublesNoRowOfACopyOfManyLoads` (the former expected failure), `copyWithUnknownIdsRefusesEveryIdInItsDays`, `retryDoublesNoRowOfACopyThatMovesTimesBack`,
 `overwriteRevivesNoRowOfACopyThatFiltersLoadsAndShiftsTimes` and `copyRefusesTheDaysOfExpiredLoadRecords`.

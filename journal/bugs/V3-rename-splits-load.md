@@ -17,7 +17,7 @@ a table's OID derives from its name.
 
 **Shards.** A shard that started after a swap loaded the new table, and never met the earlier shards, so all waited for 30 minutes. Shards of different tables may share a load ID, so the key of their meeting needs the table.
 A shard that has waited a second now also joins a meeting under the table's name. If that one is complete and has two tables, all fail with `40001`. The `load` command does not repeat it, since it would keep its table.
-`shardsOnBothSidesOfASwapFailAtOnce` was the expected failure. A command that resolved the table before the swap, but began its write after it, has another name and is not detected.
+`shardsOnBothSidesOfASwapFailAtOnce` was the expected failure. A command that resolved the table before the swap, but began its write after it, has another name and is not detected. If the swap drops the old table, its shards fail at once, and a later shard waits as for any shard that has failed.
 
 **Cost.** One more query on each connection that opens before the first has the ID. Before `finalize-upgrade`, each connection resolves the name itself.
 

@@ -86,6 +86,14 @@ class DriverTest(unittest.TestCase):
         with self.assertRaises(pyodbc.Error):
             connection.commit()
 
+        connection.execute("INSERT INTO odbc_lost SELECT 4")
+        connection.execute("INSERT INTO odbc_lost SELECT 5")
+        run_psql("ALTER TABLE odbc_lost ADD COLUMN note text")
+        with self.assertRaises(pyodbc.Error):
+            connection.execute("INSERT INTO odbc_lost VALUES (?)", 6)
+        connection.rollback()
+        self.assertEqual(connection.execute("SELECT count(*) FROM odbc_lost").fetchval(), 0)
+
     def test_odbc_fetches_and_lists_indexes(self):
         run_psql("CREATE TABLE odbc_keys (id integer, name varchar)")
         run_psql("CREATE INDEX odbc_by_name ON odbc_keys (name, id)")

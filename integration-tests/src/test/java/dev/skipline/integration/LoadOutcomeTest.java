@@ -411,27 +411,22 @@ class LoadOutcomeTest {
 
   @Test
   void indexBuildFollowsAChangeOfTheClusterColumns() throws Exception {
-    cluster.executeSql("CREATE TABLE reclustered AS SELECT 1 AS id, 2 AS tower");
-    String[] nodeIds = {"storage-1", "storage-2", "storage-3"};
-    CompletableFuture<String> build;
+    // The build of so many rows outlasts the ALTER TABLE.
+    cluster.executeSql(
+        "CREATE TABLE reclustered AS SELECT n * 7919::bigint % 1000003 AS id, n % 500 AS tower FROM generate_series(1, 2000000) n");
+    String validity =
+        "SELECT indisvalid FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE relname = 'by_id'";
+    CompletableFuture<String> build =
+        startStatement(cluster.connect(), "CREATE INDEX by_id ON reclustered (id)");
     try (Connection connection = cluster.connect()) {
-      for (String nodeId : nodeIds) {
-        cluster.pauseNode(nodeId);
+      while (!build.isDone() && TestCluster.queryRows(connection, validity).isEmpty()) {
+        Thread.sleep(5);
       }
-      build = startStatement(cluster.connect(), "CREATE INDEX by_id ON reclustered (id)");
-      cluster.waitUntilResult("SELECT count(*) FROM pg_class WHERE relname = 'by_id'", "1");
       executeSql(connection, "ALTER TABLE reclustered SET (cluster_by = 'tower')");
-    } finally {
-      for (String nodeId : nodeIds) {
-        cluster.resumeNode(nodeId);
-      }
     }
     assertThat(build.join()).isEqualTo(SUCCESS);
-    assertThat(
-            cluster.queryRows(
-                "SELECT indisvalid FROM pg_index WHERE indexrelid = 'by_id'::regclass"))
-        .containsExactly("t");
-    new StorageFaults(cluster).waitUntilHealed();
+    cluster.waitUntilResult(validity, "t");
+    cluster.executeSql("DROP TABLE reclustered");
   }
 
   @Test

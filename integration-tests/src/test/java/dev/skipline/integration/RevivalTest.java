@@ -450,6 +450,11 @@ class RevivalTest {
     cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
     swapTable(table, swap);
 
+    String copyId =
+        cluster
+            .queryRows(
+                "SELECT load_id FROM system.loads WHERE table_name = '%s' AND row_count > 0".formatted(table))
+            .getFirst();
     Scenario scenario = new Scenario(table, Route.COPY, List.of(), swap.name());
     SoftAssertions softly = new SoftAssertions();
     List<String> rows = new ArrayList<>(listRows(table));
@@ -459,7 +464,7 @@ class RevivalTest {
               Request.of(route, ORIGINAL, "a"),
               new Request(route, ORIGINAL, "a", "a", false),
               new Request(route, List.of(FIRST), "b", "b", false),
-              new Request(route, List.of(FIRST), "b", "copy", false),
+              new Request(route, List.of(FIRST), "b", copyId, false),
               new Request(route, ORIGINAL, "b", null, true),
               new Request(route, ORIGINAL, null, null, true))) {
         checkLoad(scenario, request, rows, softly, "55000");
@@ -614,11 +619,12 @@ class RevivalTest {
   @CsvSource({"false, 23505", "true, 55000"})
   void copyWithUnknownIdsRefusesEveryIdInItsDays(boolean deletesRow, String expectedState)
       throws Exception {
+    String olderTable = deletesRow ? null : createTable();
     String table = createTableOfManyLoads(Route.COPY);
     if (deletesRow) {
       cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
     }
-    swapDatedRows(table);
+    swapDatedRows(table, olderTable == null ? createTable() : olderTable);
     List<String> rows = listRows(table);
     assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a")))
         .isEqualTo(expectedState);
@@ -631,15 +637,15 @@ class RevivalTest {
   @ExpectedFailure("V17")
   void retriedQueryDoublesNoRowOfACopyWithUnknownIds() throws Exception {
     String table = createTableOfManyLoads(Route.QUERY);
-    swapDatedRows(table);
+    swapDatedRows(table, createTable());
     var _ = sendLoad(table, Request.of(Route.QUERY, List.of(FIRST), "a"));
     assertThat(listRows(table)).doesNotHaveDuplicates();
   }
 
   /** Replaces {@code table} with a copy that is too small to list its load IDs. */
-  private static void swapDatedRows(String table) throws Exception {
-    cluster.executeSql(
-        "CREATE TABLE swapped WITH (time_column = 'day') AS TABLE %s LIMIT 0".formatted(table));
+  private static void swapDatedRows(String table, String successor) throws Exception {
+    cluster.executeSql("ALTER TABLE " + successor + " RENAME TO swapped");
+    cluster.executeSql("INSERT INTO swapped TABLE %s LIMIT 0".formatted(table));
     cluster.executeSql(
         "INSERT INTO swapped SELECT * FROM %s WHERE day IS NOT NULL".formatted(table));
     cluster.executeSql("DROP TABLE %1$s; ALTER TABLE swapped RENAME TO %1$s".formatted(table));
@@ -665,8 +671,10 @@ class RevivalTest {
   @ValueSource(strings = {"day - 1", "day - 20", "date_trunc('year', day - 1)::date"})
   void retryDoublesNoRowOfACopyThatMovesTimesBack(String expression) throws Exception {
     String table = createTable();
-    Request identified = Request.of(Route.COPY, List.of(SECOND), "a");
-    Request anonymous = Request.of(Route.COMMAND, List.of(OTHER.getLast()), null);
+    // East of UTC, the latest local times can be of the next day.
+    LocalDate day = TODAY.plusDays(1);
+    Request identified = Request.of(Route.COPY, List.of(new Input(0, day, "identified")), "a");
+    Request anonymous = Request.of(Route.COMMAND, List.of(new Input(10, day, "anonymous")), null);
     assertThat(List.of(sendLoad(table, identified), sendLoad(table, anonymous)))
         .containsOnly(SUCCESS);
     cluster.executeSql(
@@ -676,7 +684,7 @@ class RevivalTest {
     cluster.executeSql("PURGE REMOVAL " + findRemovalId(table, "drop_table"));
     assertThat(List.of(sendLoad(table, identified), sendLoad(table, anonymous)))
         .containsOnly("23505");
-    Input next = new Input(100, TODAY.plusDays(1), "next");
+    Input next = new Input(100, day.plusDays(1), "next");
     assertThat(sendLoad(table, Request.of(Route.COMMAND, List.of(next), null))).isEqualTo(SUCCESS);
   }
 
@@ -807,7 +815,7 @@ class RevivalTest {
         TestCluster.executeSql(connection, creation + " LIMIT 0");
         creation = "INSERT INTO swapped TABLE " + source;
       }
-      TestCluster.executeSql(connection, "SET skipline.load_id = 'copy'; " + creation);
+      TestCluster.executeSql(connection, creation);
       TestCluster.executeSql(
           connection, "DROP TABLE %1$s; ALTER TABLE swapped RENAME TO %1$s".formatted(table));
     }

@@ -111,7 +111,7 @@ final class SqlSession implements Session {
       String skipped = prefixLength == sql.length() ? sql : sql.substring(prefixLength);
       if (failure.getState() != SqlState.SYNTAX_ERROR
           && SAVEPOINT_KEYWORD.matcher(skipped).find()) {
-        recordSavepointFailure(skipped, failure);
+        transaction.recordSavepointFailure(ParsedStatement.hasOdbcSavepoint(skipped));
       }
       throw failure;
     }
@@ -280,6 +280,7 @@ final class SqlSession implements Session {
       ParsedStatement parsed, List<Constant> parameters, RunningStatement statement) {
     SqlStatement tree = parsed.statement();
     if (parsed.addsRows()
+        || tree instanceof SqlStatement.CreateTableAs
         || tree instanceof SqlStatement.Definition
         || tree instanceof SqlStatement.Delete) {
       transaction.beginChange();
@@ -313,12 +314,10 @@ final class SqlSession implements Session {
                   + new DeleteExecutor(delete, processor)
                       .deleteRows(parameters, statement, transaction),
               statement);
-      case SqlStatement.CreateTableAs create -> {
-        String tag =
-            new InsertExecutor(statement, processor, transaction).createTable(create, parameters);
-        transaction.recordCreationLoad();
-        yield finishCommand(tag, statement);
-      }
+      case SqlStatement.CreateTableAs create ->
+          finishCommand(
+              new InsertExecutor(statement, processor, transaction).createTable(create, parameters),
+              statement);
       case SqlStatement.Definition definition -> {
         transaction.checkWritable();
         DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
@@ -392,7 +391,7 @@ final class SqlSession implements Session {
         }
         commitTransaction();
       }
-      case SqlStatement.Rollback _ -> transaction.end(false);
+      case SqlStatement.Rollback _ -> transaction.rollBackBlock();
       case SqlStatement.CreateSavepoint(String name) -> createSavepoint(name);
       case SqlStatement.ReleaseSavepoint(String name) -> transaction.releaseSavepoint(name);
       case SqlStatement.RollbackToSavepoint(String name) -> transaction.rollBackToSavepoint(name);
@@ -469,22 +468,8 @@ final class SqlSession implements Session {
       }
       transaction.createSavepoint(name);
     } catch (RuntimeException | Error failure) {
-      recordSavepointFailure(name, failure);
+      transaction.recordSavepointFailure(ParsedStatement.hasOdbcSavepoint(name));
       throw failure;
-    }
-  }
-
-  /** {@code text} has the name of the savepoint. */
-  private void recordSavepointFailure(String text, Throwable failure) {
-    transaction.recordSavepointFailure();
-    if (ParsedStatement.hasOdbcSavepoint(text)
-        && transaction.getStatus() == TransactionStatus.IN_BLOCK) {
-      // Otherwise the application would go on to commit without its earlier statements.
-      control.terminateSession(
-          new SqlException(
-              SqlState.ADMIN_SHUTDOWN,
-              "terminating connection because the driver's SAVEPOINT failed, which has rolled back the whole transaction: "
-                  + SqlException.from(failure).getMessage()));
     }
   }
 

@@ -37,11 +37,10 @@ public record ParsedStatement(
     return prefix.lookingAt() ? prefix.end() : 0;
   }
 
-  /** Whether it is a load, whose failure uses up the session's load settings. */
+  /** Whether it is a COPY or INSERT, which uses up the session's load settings. */
   public boolean addsRows() {
     return statement instanceof SqlStatement.CopyFrom
-        || statement instanceof SqlStatement.Insert
-        || statement instanceof SqlStatement.CreateTableAs;
+        || statement instanceof SqlStatement.Insert;
   }
 
   /** Returns the approximate heap bytes that parsing {@code sql} needs, and its result retains. */

@@ -94,11 +94,6 @@ public final class Transaction {
   /** The settings of the latest COPY or INSERT since the last load ended; null without one. */
   private @Nullable LoadSettings attemptedLoad;
 
-  /** The statements that have tried to add rows, without each successful CREATE TABLE AS. */
-  private int loadAttemptCount;
-
-  private boolean hasCreationLoad;
-
   /** The settings of the previous transaction's load, if that may be the first part of a batch. */
   private @Nullable LoadSettings splitBatch;
 
@@ -124,6 +119,9 @@ public final class Transaction {
    * them itself lets its application go on to COMMIT, which must then report an error.
    */
   private boolean hasSavepointFailure;
+
+  /** Whether the next ROLLBACK is a driver's reaction to that failure. */
+  private boolean expectsDriverRollback;
 
   public Transaction(Settings defaults, SessionCursors cursors, SessionDatabase database) {
     this.database = database;
@@ -457,16 +455,11 @@ public final class Transaction {
    */
   public void recordLoadAttempt() {
     attemptedLoad = LoadSettings.of(getSettings());
-    loadAttemptCount++;
   }
 
-  /**
-   * Records the success of CREATE TABLE AS. It leaves the load settings to the next load, which may
-   * copy the new table's rows.
-   */
-  public void recordCreationLoad() {
-    hasCreationLoad = true;
-    loadAttemptCount--;
+  /** Returns the load of CREATE TABLE AS, which neither has nor uses up the load settings. */
+  public TableLoad beginCreationLoad(TableSchema table, List<Column> columns, QueryContext context) {
+    return changes.joinLoad(table, columns, LoadSettings.EMPTY, context);
   }
 
   /**
@@ -535,10 +528,7 @@ public final class Transaction {
   public void end(boolean keepsSettings) {
     List<LoadSettings> loads = changes.listLoadSettings();
     splitBatch = null;
-    if (keepsSettings && hasCreationLoad && loadAttemptCount == 0) {
-      committed = settings.discardLocalValues();
-      attemptedLoad = null;
-    } else if (keepsSettings && !loads.isEmpty()) {
+    if (keepsSettings && attemptedLoad != null && !loads.isEmpty()) {
       if (status == TransactionStatus.IDLE && !loads.getLast().values().isEmpty()) {
         retriedTableIds.addAll(changes.collectRetriedTableIds());
         if (SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount())) {
@@ -560,11 +550,10 @@ public final class Transaction {
     savepoints.clear();
     cursors.endTransaction(keepsSettings);
     hasChange = false;
-    hasCreationLoad = false;
-    loadAttemptCount = 0;
     hasQuery = false;
     hasMetadataChange = false;
     hasSavepointFailure = false;
+    expectsDriverRollback = false;
     releaseSnapshot();
     discardChanges(PendingChanges.Mark.START, 0, LoadTargets.Mark.START);
   }
@@ -590,12 +579,26 @@ public final class Transaction {
   /**
    * Records a failed SAVEPOINT, before {@link #fail}. A rollback to its name would reach an older
    * savepoint and discard acknowledged changes, so no savepoint remains.
+   *
+   * @param driverRollsBack whether the driver sends ROLLBACK now, unknown to its application
    */
-  public void recordSavepointFailure() {
+  public void recordSavepointFailure(boolean driverRollsBack) {
     if (status == TransactionStatus.IN_BLOCK) {
       hasSavepointFailure = true;
+      expectsDriverRollback = driverRollsBack;
       savepoints.clear();
     }
+  }
+
+  /** Runs ROLLBACK. Refuses that of a driver, whose application would commit only its later work. */
+  public void rollBackBlock() {
+    if (expectsDriverRollback) {
+      expectsDriverRollback = false;
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "a failed SAVEPOINT has aborted the whole transaction; roll it back and repeat it");
+    }
+    end(false);
   }
 
   /** Rolls back a failed block for its COMMIT. */

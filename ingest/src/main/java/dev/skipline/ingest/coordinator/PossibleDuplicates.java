@@ -122,12 +122,12 @@ final class PossibleDuplicates {
   /**
    * Returns whether {@code copy} may hold {@code rows}, if they repeat a load of a source.
    *
-   * @param isKnownId whether a source has their load ID, so that they may be in another time zone
+   * @param isKnownId whether a source is known to have their load ID
    */
   static boolean mayHoldRows(
       LoadRecord copy, RowExtent rows, TableSchema schema, boolean isKnownId) {
     if (requireNonNull(copy.findSourceSummary()).changesTimes()
-        && mayBeInSources(rows, copy, schema, isKnownId)) {
+        && (isKnownId || mayBeInSources(rows, copy, schema, false))) {
       return true;
     }
     return (hasMainDay(copy, rows) || (rows.hasTimes() && mayBeStray(rows, copy)))
@@ -150,8 +150,8 @@ final class PossibleDuplicates {
     }
     long unitMicros = LoadOrigin.getTimeUnitMicros(schema);
     long shiftMicros = allowsShift ? Timestamps.MICROS_PER_DAY : 0;
-    // A row with a wrong time can put lastTime years after the copy.
-    return (extent.mainDay() <= TimeUnit.MILLISECONDS.toDays(copy.commitTimeMillis())
+    // A row with a wrong time can put lastTime years after the copy. A local day can be the next.
+    return (extent.mainDay() <= TimeUnit.MILLISECONDS.toDays(copy.commitTimeMillis()) + 1
             || hasMainDay(copy, extent))
         && extent.minTime()
             >= Math.floorDiv(LongMath.saturatedSubtract(firstTime, shiftMicros), unitMicros)

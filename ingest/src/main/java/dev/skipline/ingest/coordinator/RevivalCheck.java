@@ -109,12 +109,13 @@ final class RevivalCheck {
     TableSchema schema = state.getTable(commit.tableId()).schema();
     for (LoadRecord copy : copies) {
       String entries = requireNonNull(copy.findSourceSummary()).entries();
-      // Otherwise the purge of a table would stop the queries that fill its summary tables.
+      // The purge of a table must not stop the queries that fill its summary tables, nor that of a
+      // staging table all loads of a table without times.
       boolean mayRepeatSource =
           entries != null
               ? !matcher.get().findEntryMatches(copy, entries).isEmpty()
               : content.listSourceTableIds().isEmpty()
-                  && SourceLoads.hasOlderSource(copy, schema.id());
+                  && (schema.timeColumnId() != null || SourceLoads.hasOlderSource(copy, schema.id()));
       if (mayRepeatSource
           && commit.overwrite() == null
           && !commit.removedLoadIds().contains(copy.loadId())

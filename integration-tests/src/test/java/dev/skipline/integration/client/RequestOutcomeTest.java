@@ -180,6 +180,19 @@ class RequestOutcomeTest {
     assertThat(cluster.queryRows("TABLE outcome_log")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void insertWithLoadSettingsKeepsTheRowsOfCreateTableAs(boolean isAutoCommit) throws Exception {
+    try (Connection connection = cluster.connect()) {
+      connection.setAutoCommit(isAutoCommit);
+      executeSql(connection, "SET skipline.load_id = 'day'; SET skipline.replace_load_id = 'day'");
+      executeSql(connection, "CREATE TEMP TABLE batch AS SELECT 1 AS id");
+      executeSql(connection, "INSERT INTO batch VALUES (2)");
+      connection.setAutoCommit(true);
+      assertThat(TestCluster.queryRows(connection, "TABLE batch")).containsExactlyInAnyOrder("1", "2");
+    }
+  }
+
   @Test
   void transactionWithAChangeCannotBecomeRepeatableRead() throws Exception {
     try (Connection connection = cluster.connect()) {
