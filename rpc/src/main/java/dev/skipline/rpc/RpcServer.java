@@ -69,9 +69,7 @@ public final class RpcServer implements AutoCloseable {
     allowAnyIncarnation(RpcMethod.PING);
   }
 
-  /**
-   * Refuses new connections of nodes below the level that {@code source} gives without blocking.
-   */
+  /** Refuses nodes below the level that {@code source} gives without blocking. */
   public void setFeatureLevelSource(IntSupplier source) {
     getFeatureLevel = source;
   }
@@ -91,17 +89,13 @@ public final class RpcServer implements AutoCloseable {
         : ProtocolVersion.SUPPORTED.restrictTo(getFeatureLevel.getAsInt());
   }
 
-  boolean isBelowFeatureLevel(int protocolVersion) {
-    return protocolVersion < getFeatureLevel.getAsInt();
-  }
-
-  /** Checks the call of a node that connected by {@link #allowOlderCallers}. */
-  void checkOlderCaller(RpcMethod<?, ?> method, int protocolVersion) {
-    if (isBelowFeatureLevel(protocolVersion)
+  /** Checks each call, since the feature level can rise while a connection is open. */
+  void checkCallerVersion(RpcMethod<?, ?> method, int protocolVersion) {
+    if (protocolVersion < getFeatureLevel.getAsInt()
         && !(isLevelProvisional.getAsBoolean() && method.equals(olderCallerMethod))) {
       throw SqlException.of(
           SqlState.CLUSTER_UNAVAILABLE,
-          "the catalog was created with feature level %d, above the caller's protocol version %d; run `skipline admin restore` if the catalog has lost its disks, and otherwise upgrade the caller",
+          "the catalog has feature level %d, above the caller's protocol version %d; run `skipline admin restore` if the catalog has lost its disks, and otherwise upgrade the caller",
           getFeatureLevel.getAsInt(),
           protocolVersion);
     }

@@ -67,8 +67,8 @@ final class ServerConnection extends FrameHandler {
   private @Nullable String versionMismatch;
   private volatile String callerIncarnationId = "";
 
-  /** The caller's protocol version if it was below the feature level when it connected, or 0. */
-  private volatile int olderCallerVersion;
+  /** The caller's latest protocol version. */
+  private volatile int callerVersion;
 
   ServerConnection(
       RpcServer server, TaskAdmission admission, EventLoops eventLoops, Channel channel) {
@@ -129,9 +129,8 @@ final class ServerConnection extends FrameHandler {
     if (!isVersionChecked) {
       isVersionChecked = true;
       versionMismatch = server.getProtocolVersion().findMismatch(frame);
-      int callerVersion = ProtocolVersion.decodeVersions(frame).latest();
+      callerVersion = ProtocolVersion.decodeVersions(frame).latest();
       acceptsUsageReports = callerVersion >= Frame.USAGE_VERSION;
-      olderCallerVersion = server.isBelowFeatureLevel(callerVersion) ? callerVersion : 0;
       if (frame.type() == Frame.HELLO) {
         answerHello(TrafficClass.fromHello(frame));
         return;
@@ -295,9 +294,7 @@ final class ServerConnection extends FrameHandler {
     if (call.end.isDone()) {
       return;
     }
-    if (olderCallerVersion != 0) {
-      server.checkOlderCaller(method, olderCallerVersion);
-    }
+    server.checkCallerVersion(method, callerVersion);
     server.checkIncarnation(method, callerIncarnationId);
     if (registration.isTask() && !call.hasTaskHeader) {
       // The caller's release sends this method without a task context.

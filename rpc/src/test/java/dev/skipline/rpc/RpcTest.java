@@ -283,6 +283,15 @@ class RpcTest {
     }
   }
 
+  @Test
+  void refusesOpenConnectionOnceTheFeatureLevelExceedsItsVersion() {
+    server.registerBlocking(ECHO, request -> request);
+    client.call(address, ECHO, new byte[0], TIMEOUT).join();
+    server.setFeatureLevelSource(() -> ProtocolVersion.LATEST + 1);
+    assertThatThrownBy(() -> client.call(address, ECHO, new byte[0], TIMEOUT).join())
+        .hasMessageContaining("above the caller's protocol version " + ProtocolVersion.LATEST);
+  }
+
   private static SSLContext createTlsContext() throws Exception {
     ClusterSecret secret = new ClusterSecret(SECRET);
     SSLContext tls = SSLContext.getInstance("TLSv1.3");
