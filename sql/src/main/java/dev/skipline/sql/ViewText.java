@@ -69,15 +69,15 @@ public record ViewText(String text, Query query, List<Reference> references) {
               .append(formatReplacement(replacement))
               .append(separateWord(copiedEnd));
         }
-      } else if (qualifiers.findQualifier(index) instanceof QualifierResolver.Qualifier qualifier
-          && replacements.get(qualifier.reference().start)
+      } else if (qualifiers.findQualifier(index) instanceof QualifierResolver.Qualifier(var qualified, int end)
+          && replacements.get(qualified.start)
               instanceof Replacement(_, String alias, _)
           && alias != null) {
         result
             .append(text, copiedEnd, start)
             .append(separateWord(start - 1))
             .append(Identifiers.quoteIdentifier(alias));
-        copiedEnd = qualifier.end();
+        copiedEnd = end;
       }
     }
     return result.append(text, copiedEnd, text.length()).toString();

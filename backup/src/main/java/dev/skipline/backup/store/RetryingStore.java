@@ -177,10 +177,10 @@ public final class RetryingStore implements ObjectStore {
     Future<T> result = threads.submit(() -> call.run(() -> progressNanos.set(System.nanoTime())));
     while (!isOverdue(progressNanos.get(), maxStall) || result.isDone()) {
       try {
-        T value = Uninterruptibles.getUninterruptibly(result, POLL_INTERVAL);
+        Uninterruptibles.getUninterruptibly(result, POLL_INTERVAL);
         hasConnected = true;
         hasTimedOut = false;
-        return value;
+        return result.resultNow();
       } catch (ExecutionException failure) {
         Throwable cause = result.exceptionNow();
         hasConnected = hasConnected || !(cause instanceof TransientStoreException);

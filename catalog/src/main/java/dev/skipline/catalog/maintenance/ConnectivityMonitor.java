@@ -93,10 +93,8 @@ public final class ConnectivityMonitor {
         rpc.callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2));
     // An overloaded node misses single pings, which must not count against the leader.
     Set<NodeAddress> suspected = Sets.intersection(reached, partitioned);
-    Set<NodeAddress> unanswered =
-        Sets.difference(
-            suspected,
-            Set.copyOf(pingNodes(rpc, new AddressList(List.copyOf(suspected))).addresses()));
+    // The first ping may share a connection attempt from before the followers' pings.
+    Set<NodeAddress> unanswered = findUnanswered(findUnanswered(suspected));
     Set<NodeAddress> brokers = getKnownBrokers().keySet();
     // No member needs to call a broker, so one counts for each member that it calls.
     long ownPairCount = countPairs(Sets.difference(reached, Sets.difference(unanswered, brokers)));
@@ -110,6 +108,11 @@ public final class ConnectivityMonitor {
       }
     }
     return null;
+  }
+
+  private Set<NodeAddress> findUnanswered(Set<NodeAddress> targets) {
+    return Sets.difference(
+        targets, Set.copyOf(pingNodes(rpc, new AddressList(List.copyOf(targets))).addresses()));
   }
 
   /** Pings the storage nodes that call the leader, and returns those whose last ping failed. */
