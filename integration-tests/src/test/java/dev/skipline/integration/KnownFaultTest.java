@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -197,14 +196,5 @@ class KnownFaultTest {
   /** Its timeout is not an AssertionError, and so fails the test. */
   private static void waitUntil(Callable<Boolean> condition) {
     await().atMost(Duration.ofMinutes(2)).until(condition);
-  }
-
-  private static boolean holdsWithin(Duration timeout, Callable<Boolean> condition) {
-    try {
-      await().atMost(timeout).pollInterval(Duration.ofMillis(500)).until(condition);
-      return true;
-    } catch (ConditionTimeoutException _) {
-      return false;
-    }
   }
 }
