@@ -69,9 +69,9 @@ public record ViewText(String text, Query query, List<Reference> references) {
               .append(formatReplacement(replacement))
               .append(separateWord(copiedEnd));
         }
-      } else if (qualifiers.findQualifier(index) instanceof QualifierResolver.Qualifier(var qualified, int end)
-          && replacements.get(qualified.start)
-              instanceof Replacement(_, String alias, _)
+      } else if (qualifiers.findQualifier(index)
+              instanceof QualifierResolver.Qualifier(var qualified, int end)
+          && replacements.get(qualified.start) instanceof Replacement(_, String alias, _)
           && alias != null) {
         result
             .append(text, copiedEnd, start)
