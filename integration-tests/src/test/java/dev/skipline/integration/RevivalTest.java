@@ -453,7 +453,8 @@ class RevivalTest {
     String copyId =
         cluster
             .queryRows(
-                "SELECT load_id FROM system.loads WHERE table_name = '%s' AND row_count > 0".formatted(table))
+                "SELECT load_id FROM system.loads WHERE table_name = '%s' AND row_count > 0"
+                    .formatted(table))
             .getFirst();
     Scenario scenario = new Scenario(table, Route.COPY, List.of(), swap.name());
     SoftAssertions softly = new SoftAssertions();

@@ -120,7 +120,8 @@ public record InsertExecutor(
     long rowCount =
         insert.query().body() instanceof QueryBody.Values && !insert.readsRelations()
             ? appendValues(table, listTargets(insert, table), binder, parameters)
-            : appendQueryRows(table, listTargets(insert, table), binder, parameters, sources, false);
+            : appendQueryRows(
+                table, listTargets(insert, table), binder, parameters, sources, false);
     transaction.addInsertTarget(insert.table());
     processor.addLoadTarget(insert.table(), table);
     return "INSERT 0 " + rowCount;
@@ -180,18 +181,27 @@ public record InsertExecutor(
       List<Column> targets,
       Function<BindContext, BoundQuery> binder,
       List<Constant> parameters,
-      Sources sources, boolean isCreation) {
+      Sources sources,
+      boolean isCreation) {
     QueryProcessor.PlannedQuery query = processor.planQuery(binder, parameters);
     return appendRows(
         table,
         targets.subList(0, query.columns().size()),
         query::openForLoad,
-        sources.withOrigins(query), isCreation);
+        sources.withOrigins(query),
+        isCreation);
   }
 
   private long appendRows(
-      TableSchema table, List<Column> columns, Supplier<BatchCursor> openRows, Sources sources, boolean isCreation) {
-    TableLoad load = isCreation ? transaction.beginCreationLoad(table, columns, statement.getContext()) : transaction.joinLoad(table, columns, statement.getSettings(), statement.getContext());
+      TableSchema table,
+      List<Column> columns,
+      Supplier<BatchCursor> openRows,
+      Sources sources,
+      boolean isCreation) {
+    TableLoad load =
+        isCreation
+            ? transaction.beginCreationLoad(table, columns, statement.getContext())
+            : transaction.joinLoad(table, columns, statement.getSettings(), statement.getContext());
     if (!sources.tables.isEmpty()) {
       load.addQuery(sources.tables, sources.text, sources.copiesTimes(table, columns));
     }
@@ -245,7 +255,8 @@ public record InsertExecutor(
         pass -> AssignmentBinder.bindRows(create.query(), targets, true, pass);
     if (targets.equals(table.columns())) {
       return "SELECT "
-          + appendQueryRows(table, targets, rowBinder, parameters, recordCopy(binder, parameters), true);
+          + appendQueryRows(
+              table, targets, rowBinder, parameters, recordCopy(binder, parameters), true);
     }
     // The provisional table has shown that the definition is valid, before the query runs.
     database.rollBackStagedChanges(database.getStagedCount() - 1);

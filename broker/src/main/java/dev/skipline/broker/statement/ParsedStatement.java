@@ -39,8 +39,7 @@ public record ParsedStatement(
 
   /** Whether it is a COPY or INSERT, which uses up the session's load settings. */
   public boolean addsRows() {
-    return statement instanceof SqlStatement.CopyFrom
-        || statement instanceof SqlStatement.Insert;
+    return statement instanceof SqlStatement.CopyFrom || statement instanceof SqlStatement.Insert;
   }
 
   /** Returns the approximate heap bytes that parsing {@code sql} needs, and its result retains. */

@@ -458,7 +458,8 @@ public final class Transaction {
   }
 
   /** Returns the load of CREATE TABLE AS, which neither has nor uses up the load settings. */
-  public TableLoad beginCreationLoad(TableSchema table, List<Column> columns, QueryContext context) {
+  public TableLoad beginCreationLoad(
+      TableSchema table, List<Column> columns, QueryContext context) {
     return changes.joinLoad(table, columns, LoadSettings.EMPTY, context);
   }
 
@@ -590,7 +591,9 @@ public final class Transaction {
     }
   }
 
-  /** Runs ROLLBACK. Refuses that of a driver, whose application would commit only its later work. */
+  /**
+   * Runs ROLLBACK. Refuses that of a driver, whose application would commit only its later work.
+   */
   public void rollBackBlock() {
     if (expectsDriverRollback) {
       expectsDriverRollback = false;

@@ -115,7 +115,8 @@ final class RevivalCheck {
           entries != null
               ? !matcher.get().findEntryMatches(copy, entries).isEmpty()
               : content.listSourceTableIds().isEmpty()
-                  && (schema.timeColumnId() != null || SourceLoads.hasOlderSource(copy, schema.id()));
+                  && (schema.timeColumnId() != null
+                      || SourceLoads.hasOlderSource(copy, schema.id()));
       if (mayRepeatSource
           && commit.overwrite() == null
           && !commit.removedLoadIds().contains(copy.loadId())

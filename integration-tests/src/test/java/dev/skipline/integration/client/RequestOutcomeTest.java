@@ -189,7 +189,8 @@ class RequestOutcomeTest {
       executeSql(connection, "CREATE TEMP TABLE batch AS SELECT 1 AS id");
       executeSql(connection, "INSERT INTO batch VALUES (2)");
       connection.setAutoCommit(true);
-      assertThat(TestCluster.queryRows(connection, "TABLE batch")).containsExactlyInAnyOrder("1", "2");
+      assertThat(TestCluster.queryRows(connection, "TABLE batch"))
+          .containsExactlyInAnyOrder("1", "2");
     }
   }
 
