@@ -1,5 +1,7 @@
 package dev.skipline.catalog;
 
+import dev.skipline.rpc.Empty;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -62,6 +64,8 @@ public final class CatalogConnection {
   /** How many retry intervals a call may take before the leader is looked up again. */
   private static final int LEADER_CHECK_INTERVALS = 8;
 
+  private static final Duration PREPARATION_TIMEOUT = Duration.ofSeconds(15);
+
   private final RpcClient rpc;
   private final Duration retryInterval;
   private final Set<NodeAddress> knownMembers = ConcurrentHashMap.newKeySet();
@@ -120,7 +124,12 @@ public final class CatalogConnection {
             UUID.randomUUID().toString(), command, ProtocolVersion.LATEST);
     CommandResult result;
     try {
-      result = callLeader(CatalogProtocol.SUBMIT, request, timeout);
+      AtomicBoolean wasResent = new AtomicBoolean();
+      result = callLeader(CatalogProtocol.SUBMIT, request, timeout, () -> wasResent.set(true));
+      if (wasResent.get() && result.errorState() == SqlState.DISK_FULL) {
+        // This refusal is not logged, so an earlier copy of the request may still commit.
+        throw new SqlException(SqlState.DISK_FULL, String.valueOf(result.errorMessage()));
+      }
     } catch (SqlException failure) {
       // A rejection arrives as a result. Any failure but that of the size check may follow the
       // append.
@@ -135,8 +144,29 @@ public final class CatalogConnection {
     return result.getValueOrThrow();
   }
 
+  /** Returns the load version of the restored catalog, whose members may have moved. */
+  public long restoreCatalog(CatalogProtocol.RestoreRequest request, Duration timeout) {
+    for (NodeAddress member : List.copyOf(knownMembers)) {
+      try {
+        rpc.callBlocking(member, CatalogProtocol.PREPARE_RESTORE, Empty.INSTANCE, PREPARATION_TIMEOUT);
+        break;
+      } catch (SqlException failure) {
+        // A member that is down, or of an earlier release, does not prevent an ordinary restore.
+        if (failure.getState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+          throw failure;
+        }
+      }
+    }
+    return callLeader(CatalogProtocol.RESTORE, request, timeout);
+  }
+
   /** Calls an idempotent method on the leader, following it through failovers. */
   public <Q, R> R callLeader(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return callLeader(method, request, timeout, () -> {});
+  }
+
+  private <Q, R> R callLeader(
+      RpcMethod<Q, R> method, Q request, Duration timeout, Runnable onResend) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Quorum quorum = lastQuorum;
     Runnable checkCancellation = new CancellationTimeout()::checkTimeout;
@@ -167,6 +197,7 @@ public final class CatalogConnection {
             readConfirmed(ReadRequest.LEADER_ONLY, deadlineNanos, checkCancellation).leader();
         if (failed || !current.equals(leader)) {
           call.cancel(false);
+          onResend.run();
           leader = current;
           Duration remaining = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
           call = rpc.call(leader, method, request, remaining.plus(retryInterval));

@@ -188,6 +188,8 @@ public final class CatalogProtocol {
       new RpcMethod<>("catalog.pingNodes", AddressList.class, AddressList.class);
 
   /** Returns the load version that the catalog then serves. */
+  public static final RpcMethod<Empty, Empty> PREPARE_RESTORE =
+      new RpcMethod<>("catalog.prepareRestore", Empty.class, Empty.class);
   public static final RpcMethod<RestoreRequest, Long> RESTORE =
       new RpcMethod<>("catalog.restore", RestoreRequest.class, Long.class).asBulk();
 

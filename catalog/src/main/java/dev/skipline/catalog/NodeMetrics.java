@@ -12,6 +12,7 @@ import dev.skipline.core.codec.Tag;
  * @param protocolVersion the latest that the process speaks
  * @param failedDriveCount the drives that have failed or are read-only
  * @param deviceId identifies, on the node's host, the file system of a storage node; 0 if unknown
+ * @param isShortOfMarkerSpace whether a storage node is using up its reserve for commit markers
  */
 public record NodeMetrics(
     long cpuNanos,
@@ -22,7 +23,8 @@ public record NodeMetrics(
     long clockNanos,
     int protocolVersion,
     int failedDriveCount,
-    @Tag(Tag.FIRST_HINT) long deviceId) {
+    @Tag(Tag.FIRST_HINT) long deviceId,
+    boolean isShortOfMarkerSpace) {
   public NodeMetrics(
       long cpuNanos,
       double cpuCores,
@@ -40,10 +42,11 @@ public record NodeMetrics(
         clockNanos,
         protocolVersion,
         0,
-        0);
+        0,
+        false);
   }
 
-  public NodeMetrics withDrive(boolean hasFailed, long newDeviceId) {
+  public NodeMetrics withDrive(boolean hasFailed, long newDeviceId, boolean lacksMarkerSpace) {
     return new NodeMetrics(
         cpuNanos,
         cpuCores,
@@ -53,6 +56,7 @@ public record NodeMetrics(
         clockNanos,
         protocolVersion,
         hasFailed ? 1 : 0,
-        newDeviceId);
+        newDeviceId,
+        lacksMarkerSpace);
   }
 }

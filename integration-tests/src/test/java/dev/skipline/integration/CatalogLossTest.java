@@ -1,5 +1,6 @@
 package dev.skipline.integration;
 
+import com.google.common.collect.ObjectArrays;
 import static dev.skipline.integration.CatalogFaults.MEMBERS;
 import static dev.skipline.integration.StorageFaults.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -115,23 +116,35 @@ class CatalogLossTest {
   }
 
   @Test
-  @ExpectedFailure("C8")
-  void membersServeAfterAllMovedToNewAddressesWithTheirDisks() throws Exception {
+  void restoreAcceptsMembersThatMovedWithTheirDisks() throws Exception {
     cluster.killAllNodes();
     try (CatalogFaults moved =
         new CatalogFaults(TestCluster.configure(1, 1, List.of(), List.of()))) {
-      for (String member : MEMBERS) {
+      for (String node : ObjectArrays.concat(MEMBERS, "storage-1")) {
         Files.move(
-            cluster.getDataDirectory(member),
-            moved.cluster().getDataDirectory(member),
+            cluster.getDataDirectory(node),
+            moved.cluster().getDataDirectory(node),
             StandardCopyOption.REPLACE_EXISTING);
       }
+      Files.copy(
+          cluster.getLocalCluster().getDirectory().resolve("password"),
+          moved.cluster().getLocalCluster().getDirectory().resolve("password"),
+          StandardCopyOption.REPLACE_EXISTING);
       moved.launchNodes(MEMBERS);
       StorageFaults logs = new StorageFaults(moved.cluster());
-      waitUntil(
-          "the member is ready or waits",
-          () -> logs.readLog("catalog-1").matches("(?s).*(is ready|waiting to hear from).*"));
-      assertThat(logs.readLog("catalog-1")).doesNotContain("waiting to hear from");
+      for (String member : MEMBERS) {
+        waitUntil(member + " waits", () -> logs.readLog(member).contains("waiting to hear from"));
+      }
+      waitUntil("the log has advice", () -> logs.readLog("catalog-1").contains("admin restore"));
+      assertThat(moved.runAdmin("restore").errors()).contains("start the storage nodes");
+      assertThat(moved.cluster().getDataDirectory("catalog-1"))
+          .isDirectoryNotContaining("glob:**/raft-superseded*");
+
+      moved.launchNodes("storage-1");
+      moved.restoreCatalog(1);
+      moved.cluster().startAllNodes();
+      moved.loadNumber(20);
+      moved.assertSum(21);
     }
   }
 

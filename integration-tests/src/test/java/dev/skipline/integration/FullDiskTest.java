@@ -1,5 +1,9 @@
 package dev.skipline.integration;
 
+import dev.skipline.server.node.Role;
+import java.sql.Connection;
+import java.nio.file.Files;
+import com.google.common.io.MoreFiles;
 import static dev.skipline.integration.KnownIssues.findSqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -113,6 +117,50 @@ class FullDiskTest {
     } finally {
       cluster.executeSql("ALTER SYSTEM SET skipline.learning = 'off'");
     }
+  }
+
+  /** The reserve has 512 blocks, and each marker takes at least one. */
+  @Test
+  void markerReserveIsLeftToChangesThatFreeSpace() throws Exception {
+    cluster.executeSql("CREATE TABLE obsolete AS SELECT 1 AS id; CREATE USER leaver PASSWORD 'secret'");
+    try (var _ = diskFaults.setFreeSpace(1 << 20);
+        Connection connection = cluster.connect()) {
+      for (String nodeId : cluster.listNodeIds(Role.STORAGE)) {
+        Files.deleteIfExists(cluster.getDataDirectory(nodeId).resolve("markers.reserve"));
+      }
+      waitUntilNodesAre("disk_full");
+      String commentSql = "COMMENT ON TABLE calls IS 'refused'";
+      await().until(() -> findSqlState(() -> cluster.executeSql(commentSql)) != null);
+      int markerCount = countMarkers();
+      for (int index = 0; index < 128; index++) {
+        for (String sql :
+            List.of(
+                "CREATE TABLE table_" + index + " (n int)",
+                "BEGIN; CREATE TABLE staged (n int); COMMIT",
+                "DELETE FROM obsolete WHERE id > 0",
+                commentSql)) {
+          assertThat(findSqlState(() -> TestCluster.executeSql(connection, sql)))
+              .as(sql)
+              .isEqualTo("53100");
+          TestCluster.executeSql(connection, "ROLLBACK");
+        }
+      }
+      assertThat(countMarkers() - markerCount).isLessThan(32);
+
+      cluster.executeSql("DROP USER leaver");
+      cluster.executeSql("TRUNCATE obsolete");
+      cluster.executeSql("DROP TABLE obsolete");
+      for (String id :
+          cluster.queryRows("SELECT removal_id FROM system.removals WHERE table_name = 'obsolete'")) {
+        cluster.executeSql("PURGE REMOVAL " + id);
+      }
+    }
+    waitUntilNodesAre("up");
+    cluster.executeSql("CREATE TABLE accepted (n int)");
+  }
+
+  private static int countMarkers() throws IOException {
+    return MoreFiles.listFiles(cluster.getDataDirectory("storage-1").resolve("markers")).size();
   }
 
   private static String generateRows() {

@@ -12,8 +12,6 @@ import org.junit.jupiter.api.Test;
 
 /** On a full disk, each marker file takes at least one block of the reserve. */
 class MarkerReserveTest {
-  private static final int RESERVE_BLOCK_COUNT = 512;
-
   private static TestCluster cluster;
 
   @BeforeAll
@@ -40,17 +38,6 @@ class MarkerReserveTest {
       }
     }
     assertThat(countMarkers() - initialCount).isLessThan(loadCount / 2);
-  }
-
-  @Test
-  @ExpectedFailure("N71")
-  void markersOfSuccessfulChangesFitInTheReserve() throws Exception {
-    try (Connection connection = cluster.connect()) {
-      for (int index = 0; index < RESERVE_BLOCK_COUNT; index++) {
-        TestCluster.executeSql(connection, "CREATE TABLE table_" + index + " (n int)");
-      }
-    }
-    assertThat(countMarkers()).isLessThan(RESERVE_BLOCK_COUNT);
   }
 
   private static int countMarkers() throws IOException {

@@ -116,7 +116,7 @@ public final class CatalogLeader implements AutoCloseable {
     GraceTimer graceTimer = new GraceTimer(term, this::fetchMemberReports);
     scheduleTask(() -> {
       if (history.findRefusal() == null) {
-        graceTimer.ageRemovals();
+        graceTimer.ageRemovals(isShortOfMarkerSpace());
       }
     });
   }
@@ -153,6 +153,17 @@ public final class CatalogLeader implements AutoCloseable {
           SqlState.CLUSTER_UNAVAILABLE,
           "all storage nodes that hold the commit markers are down");
     }
+    if (isShortOfMarkerSpace()
+        && !FullDiskRules.isAdmitted(request.command())
+        && term.getState().findResult(request.requestId()) == null) {
+      // A logged refusal would need a marker itself.
+      return new CommandResult(
+          request.requestId(),
+          0,
+          0,
+          SqlState.DISK_FULL,
+          "the storage disks have almost no space left for commit markers; free some, add nodes, or use DROP, TRUNCATE and PURGE REMOVAL");
+    }
     if (UpgradeRules.isUncheckedReplacement(term.getState(), request)) {
       SqlException refusal = UpgradeRules.createReplacementError();
       return new CommandResult(request.requestId(), 0, 0, refusal.getState(), refusal.getMessage());
@@ -166,6 +177,13 @@ public final class CatalogLeader implements AutoCloseable {
       markerWriter.awaitMarked(result);
     }
     return result;
+  }
+
+  private boolean isShortOfMarkerSpace() {
+    return markerWriter.dependsOnHolder(nodeId -> {
+      NodeMetrics metrics = detector.findMetrics(nodeId);
+      return metrics != null && metrics.isShortOfMarkerSpace();
+    });
   }
 
   public HeartbeatResponse handleHeartbeat(Heartbeat heartbeat) {

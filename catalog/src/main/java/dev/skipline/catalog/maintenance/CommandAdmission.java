@@ -155,7 +155,7 @@ final class CommandAdmission {
         : new CommandResult(requestId, 0, 0, refusal.getState(), refusal.getMessage());
   }
 
-  private static void collectSteps(
+  static void collectSteps(
       CatalogCommand command, List<SchemaChange> changes, List<Commit> commits) {
     switch (command) {
       case CatalogCommand.Authorized wrapper -> collectSteps(wrapper.command(), changes, commits);

@@ -57,7 +57,10 @@ final class GraceTimer {
     this.fetchMemberReports = fetchMemberReports;
   }
 
-  void ageRemovals() {
+  /**
+   * @param savesMarkers whether to commit only when a grace period may begin or end
+   */
+  void ageRemovals(boolean savesMarkers) {
     CatalogState state = term.getState();
     Collection<Removal> removals = state.retained().removals().values();
     if (removals.isEmpty()) {
@@ -65,7 +68,7 @@ final class GraceTimer {
       return;
     }
     Reading previous = start;
-    if (previous != null && !isDue(previous, removals)) {
+    if (previous != null && !isDue(previous, removals, savesMarkers)) {
       return;
     }
     List<NodeReport> members = fetchMemberReports.get();
@@ -98,9 +101,9 @@ final class GraceTimer {
    * An interval ends early if a grace period may have ended, or has waited 1% of its length to
    * begin.
    */
-  private static boolean isDue(Reading start, Collection<Removal> removals) {
+  private static boolean isDue(Reading start, Collection<Removal> removals, boolean savesMarkers) {
     long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start.leaderNanos);
-    return millis >= MAX_INTERVAL.toMillis()
+    return (millis >= MAX_INTERVAL.toMillis() && !savesMarkers)
         || (millis >= MIN_INTERVAL.toMillis()
             && removals.stream()
                 .anyMatch(removal ->

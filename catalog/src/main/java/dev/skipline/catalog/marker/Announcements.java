@@ -35,6 +35,11 @@ public final class Announcements {
         announcement.address().toString(), new Received(announcement, ticker.read()));
   }
 
+  /** Returns whether a node has announced that it stores commit markers. */
+  public boolean hasMarkers() {
+    return listAnnouncements().stream().anyMatch(node -> node.coverage().hasMarkers());
+  }
+
   /** Returns the cluster, other than that of {@code state}, to which the most nodes belong. */
   @Nullable String findOtherClusterId(CatalogState state) {
     return findMostCommon(

@@ -60,6 +60,13 @@ final class DiskMarkerDirectory implements MarkerDirectory, AutoCloseable {
     }
   }
 
+  /** Returns whether markers, or another program, have taken over a quarter of the reserve. */
+  boolean isShortOfSpace() {
+    return getUsableBytes() < RESERVE_BYTES / 4 * 3
+        && !Files.exists(reserve)
+        && Files.isDirectory(directory);
+  }
+
   /** Makes the next reads reach the device, whose damage the page cache would hide. */
   void evictFiles() {
     for (File file : requireNonNullElse(directory.toFile().listFiles(), new File[0])) {

@@ -89,6 +89,11 @@ public final class MarkerService implements AutoCloseable {
     memberListDirectory.setIdentityCheck(check);
   }
 
+  /** Returns whether the disk has room for only a few hundred more markers. */
+  public boolean isShortOfSpace() {
+    return directory.isShortOfSpace();
+  }
+
   /** Call it once the RPC server listens. */
   public void startAnnouncements(NodeAddress address) {
     var _ =

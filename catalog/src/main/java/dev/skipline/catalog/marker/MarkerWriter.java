@@ -1,5 +1,6 @@
 package dev.skipline.catalog.marker;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -149,6 +150,14 @@ public final class MarkerWriter {
     CatalogState state = log.getState();
     return state.recovery().holderSets().stream()
         .anyMatch(set -> set.stream().noneMatch(nodeId -> MarkerHolders.isLive(state, nodeId)));
+  }
+
+  /** Returns whether marking an entry needs a holder that {@code matchesNodeId} accepts. */
+  public boolean dependsOnHolder(Predicate<Integer> matchesNodeId) {
+    List<List<Integer>> sets = log.getState().recovery().holderSets();
+    return !sets.isEmpty()
+        && sets.getLast().stream().filter(matchesNodeId.negate()).count()
+            < MarkerHolders.getWriteQuorum(sets.getLast());
   }
 
   /** Retries failed writes, and takes the next step of a change of holders or members. */

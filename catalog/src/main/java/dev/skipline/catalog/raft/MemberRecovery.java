@@ -1,5 +1,6 @@
 package dev.skipline.catalog.raft;
 
+import org.apache.ratis.server.protocol.TermIndex;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -23,7 +24,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Polls the other members and executes each {@link RecoveryStep}. Confined to the supervisor. */
+/**
+ * Polls the other members and executes each {@link RecoveryStep}. Confined to the supervisor, except
+ * for {@link #replaceMovedLogs}.
+ */
 final class MemberRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberRecovery.class);
   private static final Duration FOUNDING_TIMEOUT = Duration.ofMinutes(1);
@@ -76,7 +80,8 @@ final class MemberRecovery {
         }
         if (founding.isUrgent() || sinceFoundingPlan.elapsed().compareTo(FOUNDING_DELAY) > 0) {
           sinceFoundingPlan.reset();
-          foundLog(founding, statuses);
+          MemberStatus source = requireNonNull(statuses.get(founding.founders().getFirst()));
+          foundLog(founding, statuses, source.getLastEntry());
         }
       }
       case RecoveryStep.Wait _ -> reportWait(statuses, Sets.difference(asked, statuses.keySet()));
@@ -123,6 +128,10 @@ final class MemberRecovery {
           "No catalog leader; waiting to hear from the members {}. Check that --catalog {} lists the current members",
           absent,
           config.catalogMembers());
+      if (new MovedMembers(config.catalogMembers(), statuses).hasMoved()) {
+        LOGGER.warn(
+            "If the members have moved to new addresses, and none runs at its old one, start the storage nodes with the new --catalog and run `skipline admin restore`");
+      }
       if (!otherLogs.isEmpty()) {
         LOGGER.warn(
             "This member keeps its Raft log {}, but these have other logs and members: {}. Stop any removed member, and empty the directory of one whose log is obsolete",
@@ -187,11 +196,28 @@ final class MemberRecovery {
     }
   }
 
-  /** The source goes first, so that no member waits for entries that are not in the new log. */
-  private void foundLog(RecoveryStep.FoundLog founding, Map<NodeAddress, MemberStatus> statuses)
+  /** Has the configured members set their logs aside for an empty one, if they have moved. */
+  void replaceMovedLogs(RaftMember member, boolean hasStorageNodes) throws IOException {
+    List<NodeAddress> members = config.catalogMembers();
+    Map<NodeAddress, MemberStatus> statuses =
+        collectStatuses(member, members, StatusRequest.POLL, new HashSet<>());
+    MovedMembers moved = new MovedMembers(members, statuses);
+    if (moved.hasMoved()) {
+      moved.checkRestorable(hasStorageNodes);
+      var founding = new RecoveryStep.FoundLog(members, Set.copyOf(members), true);
+      foundLog(founding, statuses, TermIndex.INITIAL_VALUE);
+    }
+  }
+
+  /**
+   * The source goes first, so that no member waits for entries that are not in the new log.
+   *
+   * @param lastEntry the end of the log that the new one continues
+   */
+  private void foundLog(
+      RecoveryStep.FoundLog founding, Map<NodeAddress, MemberStatus> statuses, TermIndex lastEntry)
       throws IOException {
     List<NodeAddress> founders = founding.founders();
-    MemberStatus source = requireNonNull(statuses.get(founders.getFirst()));
     long term = statuses.values().stream().mapToLong(MemberStatus::term).max().orElseThrow();
     long generation =
         statuses.values().stream()
@@ -210,8 +236,8 @@ final class MemberRecovery {
                 !founding.discarding().contains(founder),
                 founders,
                 term,
-                source.lastLogTerm(),
-                source.lastLogIndex());
+                lastEntry.getTerm(),
+                lastEntry.getIndex());
         if (founder.equals(config.address())) {
           supervisor.foundLog(request);
         } else {

@@ -119,6 +119,18 @@ public final class RaftSupervisor implements AutoCloseable {
     }
   }
 
+  /**
+   * Lets a restore find a leader after most members have moved; otherwise does nothing.
+   *
+   * @param hasStorageNodes whether a storage node with commit markers has contacted this member
+   */
+  public void prepareRestore(boolean hasStorageNodes) throws IOException {
+    RaftMember current = member;
+    if (!current.hasLeader()) {
+      recovery.replaceMovedLogs(current, hasStorageNodes);
+    }
+  }
+
   synchronized Empty foundLog(FoundingRequest request) throws IOException {
     MemberStatus status =
         switchLog(

@@ -204,7 +204,7 @@ public final class AdminCommand {
             file == null ? null : Files.readAllBytes(file), acceptDataLoss);
     long loadVersion =
         target.callCatalog(
-            catalog -> catalog.callLeader(CatalogProtocol.RESTORE, request, TRANSFER_TIMEOUT));
+            catalog -> catalog.restoreCatalog(request, TRANSFER_TIMEOUT));
     System.out.println("The catalog is serving load version " + loadVersion + ".");
   }
 

@@ -127,6 +127,12 @@ public final class CatalogNode implements AutoCloseable {
                 raft.getMember().getRole(),
                 sampler.sampleMetrics(config.dataDirectory().toFile().getUsableSpace(), 0)));
     server.registerBlocking(
+        CatalogProtocol.PREPARE_RESTORE,
+        _ -> {
+          raft.prepareRestore(announcements.hasMarkers());
+          return Empty.INSTANCE;
+        });
+    server.registerBlocking(
         CatalogProtocol.RESTORE, request -> getLeader().restoreCatalog(request));
     server.registerBlocking(
         CatalogProtocol.RECORD_IMPORTED_ID, id -> getLeader().recordImportedId(id));
