@@ -61,7 +61,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | S6 | fixed | DataDirectoryPermissionTest (not run without the fix) | none |  |
 | C1, C2, C3, C5, C6, C10 | fixed earlier | see journal/bugs; C10's index XX000 checked by reading only | seqs_table.parquet not rerun |  |
 | C1 (stalled readers) | a cause fixed; the one failure did not recur, but the peak under CPU starvation fell from 470 to 383 of 512 MiB | DistributedScanTest.rowStreamIsChargedForOnePageAtATime | none | fewer overlapping fetches |
-| C8 | four forms fixed earlier; moved members open after a failed attempt | CatalogLossTest (expected failure), MovedMembersTest | 09-12 pass |  |
+| C8 | [fixed](bugs/C8-restarts-and-restores-that-never-serve.md); moved members need `admin restore` | CatalogLossTest, MovedMembersTest | 09-12 pass | one more call per restore |
 | C9 | fixed (readiness was already) | CommandInputTest.serverIgnoresSighup, ClientTlsTest; the rolling-restart snippet is untested | none | One handshake at start |
 | C10, rollup | fixed earlier | RewriteDifferentialTest.rewrittenQueriesMatch (read, not run) | No case | None |
 | C11 | fixed earlier | AccessPathTest.rollupErrorLeavesItsLoadUncovered (passes) | No case | Uncovered loads are scanned |
@@ -141,7 +141,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N53 | open after a failed attempt | OperandTypeTest (expected failure) | defect |  |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
 | N70 | fixed | ConnectivityMonitorTest | pass | a ping per node and second |
-| N71 | fixed for refused loads and rewrites; other changes not attempted | MarkerReserveTest (one expected failure) | pass |  |
+| N71 | [fixed](bugs/N71-refused-loads-exhaust-marker-reserve.md) | FullDiskTest, MarkerReserveTest | changes_use_up_marker_reserve fails before and passes now | most changes are refused while the reserve is in use |
 | N80 | fixed | RepairSchedulingTest.dropsSurplusReplicasWithoutAbortingMaintenance | pass | none |
 | N81 | fixed | HungDiskTest | pass | call file.pingDrive; a rewrite fails if its input's only replica stalls |
 | N82 | fixed | QueryLogTest.hungWriteBlocksNoAppendAndBoundsTheBacklog | pass | log lines can be dropped during a hang |

@@ -9,9 +9,19 @@ one of the reserve's 512 blocks. Retries of compaction, abandoned backfills and 
 
 **Test.** `MarkerReserveTest.refusedLoadsWriteNoMarkers`, which was not run without the fix. The tester's script passes.
 
-**Open.** About 500 other catalog changes on such disks, such as DDL statements or failed attempts of `DROP LOAD`, still use up the
-reserve; `markersOfSuccessfulChangesFitInTheReserve` shows the file count. Earlier snapshots would not fit for a large
-catalog. Merging batches on the storage node was considered and not built, since it would re-encode another release's entries.
+**Other changes** still used up the reserve after about 500, and the next ones, `DROP TABLE` included, failed with `40003`. A storage node now reports in its heartbeat
+that a quarter of the reserve is gone. If markers depend on such nodes, the leader admits only the commands in `FullDiskRules`, and
+refuses others with `53100` without a log entry. A request that was sent twice gets `40003` instead, since its first copy could still commit.
+The timer of grace periods, which committed once a minute, then commits only when one begins or ends.
+
+`FullDiskTest.markerReserveIsLeftToChangesThatFreeSpace` replaces an expected failure that counted marker files on a disk with free space, which no admission
+rule can lower. It was not run without the fix. The new case `changes_use_up_marker_reserve` fills real disks: before, change 510 and the `DROP TABLE` failed with `40003`;
+now 164 succeed, 536 get `53100`, and `DROP TABLE` and `PURGE REMOVAL` end the shortage.
+
+Merging batches on the storage node was considered and not built, since it would re-encode another release's entries.
+
+**Limits.** About 350 admitted commands still exhaust the reserve, and a program that keeps writing takes it as soon as it is released.
+`DROP LOAD` and retention are refused too, since their writes begin like any other.
 
 **Cost.** A background rewrite no longer waits a few seconds for enough writable nodes, but fails and is retried.
 
