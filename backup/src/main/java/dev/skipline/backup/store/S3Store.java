@@ -1,5 +1,6 @@
 package dev.skipline.backup.store;
 
+import java.io.FilterInputStream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -128,8 +129,20 @@ final class S3Store implements ObjectStore {
 
   @Override
   public InputStream openObject(String key) throws IOException {
-    return callServer(
-        key, () -> client.getObject(request -> request.bucket(bucket).key(prefix + key)));
+    InputStream body =
+        callServer(
+            key, () -> client.getObject(request -> request.bucket(bucket).key(prefix + key)));
+    return new FilterInputStream(body) {
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        try {
+          return super.read(target, offset, length);
+        } catch (IOException failure) {
+          throw new TransientStoreException(
+              getUrl(key) + ": " + failure.getMessage(), true, failure);
+        }
+      }
+    };
   }
 
   @Override

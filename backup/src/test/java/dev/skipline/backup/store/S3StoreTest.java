@@ -121,6 +121,20 @@ class S3StoreTest {
   }
 
   @Test
+  void readsAnObjectAgainAfterALostConnection() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpHandler handler =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 2);
+          exchange.getResponseBody().write(new byte[requestCount.incrementAndGet()]);
+          exchange.getResponseBody().flush();
+        };
+    try (ObjectStore store = openStore(Duration.ofMinutes(5), handler)) {
+      assertThat(store.readObject("object")).hasSize(2);
+    }
+  }
+
+  @Test
   void doesNotRetryARefusal() {
     AtomicInteger requestCount = new AtomicInteger();
     HttpHandler handler =
