@@ -1,7 +1,5 @@
 package dev.skipline.catalog;
 
-import dev.skipline.rpc.Empty;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -14,6 +12,7 @@ import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CommandResult;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.ProtocolVersion;
 import dev.skipline.rpc.RpcClient;
@@ -33,6 +32,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,8 @@ public final class CatalogConnection {
   public long restoreCatalog(CatalogProtocol.RestoreRequest request, Duration timeout) {
     for (NodeAddress member : List.copyOf(knownMembers)) {
       try {
-        rpc.callBlocking(member, CatalogProtocol.PREPARE_RESTORE, Empty.INSTANCE, PREPARATION_TIMEOUT);
+        rpc.callBlocking(
+            member, CatalogProtocol.PREPARE_RESTORE, Empty.INSTANCE, PREPARATION_TIMEOUT);
         break;
       } catch (SqlException failure) {
         // A member that is down, or of an earlier release, does not prevent an ordinary restore.

@@ -187,9 +187,11 @@ public final class CatalogProtocol {
   public static final RpcMethod<AddressList, AddressList> PING_NODES =
       new RpcMethod<>("catalog.pingNodes", AddressList.class, AddressList.class);
 
-  /** Returns the load version that the catalog then serves. */
+  /** Goes to any member, which replaces the logs of members that have moved. */
   public static final RpcMethod<Empty, Empty> PREPARE_RESTORE =
       new RpcMethod<>("catalog.prepareRestore", Empty.class, Empty.class);
+
+  /** Returns the load version that the catalog then serves. */
   public static final RpcMethod<RestoreRequest, Long> RESTORE =
       new RpcMethod<>("catalog.restore", RestoreRequest.class, Long.class).asBulk();
 

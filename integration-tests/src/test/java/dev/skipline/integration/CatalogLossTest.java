@@ -1,11 +1,11 @@
 package dev.skipline.integration;
 
-import com.google.common.collect.ObjectArrays;
 import static dev.skipline.integration.CatalogFaults.MEMBERS;
 import static dev.skipline.integration.StorageFaults.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.ObjectArrays;
 import dev.skipline.catalog.CatalogConnection;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.rpc.Empty;

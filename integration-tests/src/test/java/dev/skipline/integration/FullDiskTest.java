@@ -1,15 +1,15 @@
 package dev.skipline.integration;
 
-import dev.skipline.server.node.Role;
-import java.sql.Connection;
-import java.nio.file.Files;
-import com.google.common.io.MoreFiles;
 import static dev.skipline.integration.KnownIssues.findSqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.server.node.Role;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -122,7 +122,8 @@ class FullDiskTest {
   /** The reserve has 512 blocks, and each marker takes at least one. */
   @Test
   void markerReserveIsLeftToChangesThatFreeSpace() throws Exception {
-    cluster.executeSql("CREATE TABLE obsolete AS SELECT 1 AS id; CREATE USER leaver PASSWORD 'secret'");
+    cluster.executeSql(
+        "CREATE TABLE obsolete AS SELECT 1 AS id; CREATE USER leaver PASSWORD 'secret'");
     try (var _ = diskFaults.setFreeSpace(1 << 20);
         Connection connection = cluster.connect()) {
       for (String nodeId : cluster.listNodeIds(Role.STORAGE)) {
@@ -151,7 +152,8 @@ class FullDiskTest {
       cluster.executeSql("TRUNCATE obsolete");
       cluster.executeSql("DROP TABLE obsolete");
       for (String id :
-          cluster.queryRows("SELECT removal_id FROM system.removals WHERE table_name = 'obsolete'")) {
+          cluster.queryRows(
+              "SELECT removal_id FROM system.removals WHERE table_name = 'obsolete'")) {
         cluster.executeSql("PURGE REMOVAL " + id);
       }
     }

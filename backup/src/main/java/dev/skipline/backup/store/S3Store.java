@@ -1,6 +1,5 @@
 package dev.skipline.backup.store;
 
-import java.io.FilterInputStream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +7,7 @@ import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import dev.skipline.backup.store.StoreLocation.S3Access;
 import dev.skipline.core.error.SqlException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -15,7 +15,9 @@ final class FullDiskRules {
     List<SchemaChange> changes = new ArrayList<>();
     CommandAdmission.collectSteps(command, changes, new ArrayList<>());
     return switch (command) {
-      case CatalogCommand.BeginWrite _, CatalogCommand.BeginRestore _, CatalogCommand.ReserveIds _ ->
+      case CatalogCommand.BeginWrite _,
+          CatalogCommand.BeginRestore _,
+          CatalogCommand.ReserveIds _ ->
           false;
       // A backup writes to no table.
       case CatalogCommand.BeginStagedWrite write -> write.tableId() == CatalogState.NO_TABLE_ID;

@@ -1,6 +1,5 @@
 package dev.skipline.catalog.raft;
 
-import org.apache.ratis.server.protocol.TermIndex;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -21,12 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls the other members and executes each {@link RecoveryStep}. Confined to the supervisor, except
- * for {@link #replaceMovedLogs}.
+ * Polls the other members and executes each {@link RecoveryStep}. Confined to the supervisor,
+ * except for {@link #replaceMovedLogs}.
  */
 final class MemberRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemberRecovery.class);

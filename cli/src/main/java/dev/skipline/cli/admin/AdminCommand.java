@@ -203,8 +203,7 @@ public final class AdminCommand {
         new CatalogProtocol.RestoreRequest(
             file == null ? null : Files.readAllBytes(file), acceptDataLoss);
     long loadVersion =
-        target.callCatalog(
-            catalog -> catalog.restoreCatalog(request, TRANSFER_TIMEOUT));
+        target.callCatalog(catalog -> catalog.restoreCatalog(request, TRANSFER_TIMEOUT));
     System.out.println("The catalog is serving load version " + loadVersion + ".");
   }
 

@@ -227,7 +227,10 @@ public final class StorageMembership implements AutoCloseable {
             deleter.getKeptFileCount(),
             sampler
                 .sampleMetrics(store.getUsableBytes(), store.listDamagedFiles().size())
-                .withDrive(!store.getDrive().acceptsWrites(), store.getDrive().getDeviceId(), registrar.getMarkers().isShortOfSpace()),
+                .withDrive(
+                    !store.getDrive().acceptsWrites(),
+                    store.getDrive().getDeviceId(),
+                    registrar.getMarkers().isShortOfSpace()),
             scanActivity.drainShares());
     return catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT);
   }
