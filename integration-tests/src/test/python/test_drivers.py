@@ -49,6 +49,21 @@ class DriverTest(unittest.TestCase):
             schema = connection.adbc_get_table_schema("numbers")
             self.assertEqual(schema.names, ["id", "bucket", "label"])
 
+    def test_adbc_lists_columns_and_constraints(self):
+        with adbc_driver_postgresql.dbapi.connect(URL) as connection:
+            reader = connection.adbc_get_objects(
+                db_schema_filter="public", table_name_filter="numbers"
+            )
+            (table,) = [
+                table
+                for catalog in reader.read_all().to_pylist()
+                for schema in catalog["catalog_db_schemas"]
+                for table in schema["db_schema_tables"]
+            ]
+            names = [column["column_name"] for column in table["table_columns"]]
+            self.assertCountEqual(names, ["id", "bucket", "label"])
+            self.assertEqual(table["table_constraints"], [])
+
     def test_odbc_fetches_and_lists_indexes(self):
         run_psql("CREATE TABLE odbc_keys (id integer, name varchar)")
         run_psql("CREATE INDEX odbc_by_name ON odbc_keys (name, id)")

@@ -36,3 +36,16 @@ SELECT sum(grouping(kind)) FROM calls GROUP BY kind
 SELECT grouping(kind) FROM calls GROUP BY kind, 1
 SELECT tower FROM calls GROUP BY ROLLUP (kind)
 SELECT 1 FROM calls GROUP BY CUBE (id, id, id, id, id, id, id), CUBE (id, id, id, id, id, id)
+SELECT unnest(ARRAY[tower, seconds % 7]) AS party, count(*), sum(id) FROM calls GROUP BY 1
+SELECT unnest(ARRAY[tower, 3]) + 1, generate_series(1, 3), count(*) FROM calls GROUP BY unnest(ARRAY[tower, 3]), 2 HAVING count(*) > 30
+SELECT generate_series(1, id % 3) AS n, generate_series(1, count(*) / 199), array_agg(id ORDER BY -id) FILTER (WHERE id < 9) FROM calls GROUP BY n
+SELECT count(*) FROM calls GROUP BY generate_series(1, tower % 4)
+SELECT unnest(ARRAY[1, 2]), count(*) FROM calls WHERE id < 0 GROUP BY 1
+SELECT unnest(ARRAY[tower]), count(*) FROM calls GROUP BY unnest(ARRAY[tower]) / 2
+SELECT unnest(ARRAY[count(*)]) FROM calls GROUP BY 1
+SELECT kind, string_agg(seconds::text, ',' ORDER BY id DESC), string_agg(seconds::text, ',' ORDER BY id), count(*), sum(charge) FROM calls WHERE id < 30 GROUP BY ROLLUP (kind)
+SELECT tower, array_agg(id ORDER BY kind DESC NULLS LAST, id)::text, (array_agg(id ORDER BY charge, id DESC) FILTER (WHERE dropped))::text, array_agg(kind ORDER BY id)::text, array_agg(id ORDER BY id)::text, count(DISTINCT kind), avg(seconds) FILTER (WHERE NOT dropped) FROM calls GROUP BY tower HAVING count(*) > 1
+SELECT array_agg(kind ORDER BY id)::text, array_agg(id ORDER BY kind, id)::text, count(*) FROM calls WHERE id < 0
+SELECT id, (SELECT string_agg(d.kind, ',' ORDER BY d.id) || string_agg(d.kind, ',' ORDER BY d.id DESC) || count(*) FROM calls d WHERE d.tower = c.tower) FROM calls c WHERE id < 5
+SELECT bool_and(a = b), sum(n) FROM (SELECT array_agg(id ORDER BY id + 1) a, array_agg(id ORDER BY id + 2) b, count(*) n FROM calls GROUP BY floor(random() * 5)) g
+SELECT region, array_agg(cost ORDER BY -cost), array_agg(cost ORDER BY cost % 7, cost) FILTER (WHERE NULL), count(*) FILTER (WHERE false), count(*), sum(height) FROM towers JOIN repairs USING (tower) GROUP BY 1 HAVING region > 'r0'

@@ -27,3 +27,14 @@ WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL SELECT n + 0.5 FROM c WHERE n < 3) TA
 WITH RECURSIVE c(n) AS (SELECT n FROM c UNION ALL SELECT 1) TABLE c
 WITH RECURSIVE c(n) AS (SELECT n FROM c) TABLE c
 WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL SELECT a.n FROM c a, c b) TABLE c
+SELECT t.tower, l.* FROM towers t, towers u, LATERAL (SELECT date_trunc(CASE WHEN t.height > 9 THEN 'day' ELSE 'hour' END, timestamp '2027-01-02 03:04'), to_char(timestamp '2027-01-02', t.region), t.region ~ u.region AS m) l WHERE u.tower = 1
+SELECT l.* FROM (VALUES ('UTC', 'dow', 'g'), ('Asia/Tokyo', 'hour', 'i')) v(z, f, g), LATERAL (SELECT timestamptz '2027-01-02 03:04Z' AT TIME ZONE z, date_trunc(replace(f, 'dow', 'day'), timestamp '2027-01-02 03:04'), regexp_replace('aAa', 'a', f, g)) l
+SELECT t.tower, l.* FROM towers t, LATERAL (SELECT id FROM calls WHERE tower = t.tower ORDER BY id LIMIT t.height % 3) l
+SELECT t.tower, l.* FROM towers t, LATERAL (SELECT percentile_disc(t.height / 30.0) WITHIN GROUP (ORDER BY id) FROM calls WHERE tower = t.tower) l
+SELECT t.tower, l.* FROM towers t, LATERAL (SELECT * FROM unnest(ARRAY[t.tower, 3]) n, LATERAL (SELECT id FROM calls WHERE tower > n AND seconds > t.height ORDER BY id LIMIT 1) z) l
+SELECT t.tower, (SELECT sum(id) FROM repairs r, LATERAL (SELECT id FROM calls WHERE tower = r.tower AND seconds > t.height ORDER BY id LIMIT 2) z WHERE r.tower = t.tower) FROM towers t
+SELECT t.tower FROM towers t WHERE EXISTS (SELECT FROM repairs r, unnest(ARRAY[r.cost, t.height]) n WHERE r.tower = t.tower AND n > 8 AND n % 2 = 1)
+SELECT t.tower, id FROM towers t, LATERAL (SELECT id, tower FROM calls WHERE tower = t.tower ORDER BY id LIMIT 1) l WHERE 100 / l.tower > 9
+SELECT tower, n FROM towers FULL JOIN repairs USING (tower), generate_series(1, tower % 3) n
+SELECT tower, id FROM towers FULL JOIN repairs USING (tower) LEFT JOIN LATERAL (SELECT id FROM calls c WHERE c.tower = coalesce(towers.tower, 0) ORDER BY id LIMIT 1) l ON true
+SELECT code, l.*, l.c = 'a ' FROM shifts, LATERAL (SELECT code AS c, code || '|' AS d, (SELECT count(*) FROM shifts s WHERE s.code < shifts.code)) l

@@ -72,3 +72,27 @@ SELECT tower, (SELECT sum(100 / (c.tower - 5)) FROM calls c WHERE c.tower = t.to
 SELECT id FROM calls c WHERE id > (SELECT max(900 / (r.tower - 5)) FROM repairs r WHERE r.tower = c.tower) AND seconds + 0 * tower >= 0 AND tower + 0 <> 5
 SELECT (SELECT count(*) FROM calls c WHERE tower + 0 <> 5 AND id > (SELECT max(900 / (r.tower - 5)) FROM repairs r WHERE r.tower = c.tower))
 SELECT id FROM calls WHERE tower IN (SELECT tower FROM repairs WHERE cost > (SELECT avg(cost) FROM repairs))
+SELECT kind, (SELECT region FROM towers t WHERE t.tower = min(c.tower) + 2) FROM calls c GROUP BY kind
+SELECT (SELECT region FROM towers WHERE height = max(c.tower) - 9), (SELECT max(c.id)), (SELECT count(c.id) FROM towers WHERE tower = 1) FROM calls c
+SELECT (SELECT max(c.id) FROM towers) FROM calls c
+SELECT (SELECT max(c.id) FROM towers WHERE false), (SELECT count(c.id)) FROM calls c WHERE id < 0
+SELECT kind FROM calls c GROUP BY kind HAVING EXISTS (SELECT FROM repairs r WHERE r.cost = sum(DISTINCT c.tower) % 7 * 3) AND 3 IN (SELECT height FROM towers WHERE height <= count(c.id) / 40)
+SELECT kind, (SELECT sum(height + max(c.tower)) + count(*) FILTER (WHERE height < min(c.seconds) + 9) FROM towers) FROM calls c GROUP BY ROLLUP (kind)
+SELECT kind, (SELECT (SELECT max(c.id) + min(t.height)) FROM towers t WHERE t.tower > avg(c.tower)) FROM calls c GROUP BY 1
+SELECT tower, (SELECT (SELECT sum(height + c.tower)) FROM towers), (SELECT count(*) FILTER (WHERE c.dropped)) FROM calls c GROUP BY 1
+SELECT kind, (SELECT string_agg(c.kind, ',' ORDER BY c.id)), (WITH w AS (SELECT max(c.charge) AS m) SELECT m FROM w) FROM calls c WHERE id < 20 GROUP BY 1
+SELECT kind, (SELECT max(n) FROM towers t, generate_series(t.height, min(c.id)) n) FROM calls c GROUP BY 1
+SELECT id, (SELECT max(c.id)) FROM calls c
+SELECT id FROM calls c WHERE id = (SELECT max(c.id))
+SELECT (SELECT sum(max(c.id))) FROM calls c
+SELECT * FROM calls c, LATERAL (SELECT max(c.id)) l
+SELECT tower, (SELECT sum(seconds) / (SELECT max(height) FROM towers x WHERE x.region = t.region) FROM calls c WHERE c.tower = t.tower) FROM towers t
+SELECT tower FROM towers t WHERE EXISTS (SELECT t.* FROM calls c WHERE c.tower = t.tower)
+SELECT (SELECT v.*) AS m, l.* FROM (VALUES (1), (NULL)) v(n), regions g, LATERAL (SELECT g.*, v.*) l
+SELECT (SELECT absent.*) FROM regions
+SELECT tower, (SELECT count(*) FROM (SELECT 1 FROM calls LIMIT t.height OFFSET t.tower * 25) x) FROM towers t
+SELECT tower FROM towers t WHERE EXISTS (SELECT FROM repairs r WHERE r.tower = t.tower OFFSET t.height % 4)
+SELECT t.tower, EXISTS (SELECT FROM repairs r WHERE r.tower IS NOT DISTINCT FROM t.tower), (SELECT sum(id) FROM calls c WHERE t.tower - 1 IS NOT DISTINCT FROM c.tower) FROM towers t
+SELECT id FROM calls c WHERE NOT EXISTS (SELECT FROM calls d WHERE d.kind IS NOT DISTINCT FROM c.kind AND d.charge IS NOT DISTINCT FROM c.charge AND d.id > c.id)
+SELECT id FROM calls c WHERE seconds IN (SELECT seconds FROM calls d WHERE dropped AND (d.tower = c.tower OR d.tower IS NULL AND c.tower IS NULL))
+SELECT a.code, (SELECT count(*) FROM shifts b WHERE b.code IS NOT DISTINCT FROM a.code), (SELECT count(*) FROM shifts b WHERE b.starts IS NOT DISTINCT FROM a.starts) FROM shifts a

@@ -28,3 +28,10 @@ SELECT code IN (SELECT concat(code)::varchar(9) FROM shifts b WHERE b.starts <= 
 SELECT nullif(code, (code || ' ')::varchar(9)) IS NULL, nullif((code || ' ')::varchar(9), code) IS NULL FROM shifts
 SELECT 'a'::char(4) >= ALL ('{"a "}'), 'a'::char(4) < ANY ('{"a "}')
 SELECT 'a'::char(4) LIKE ANY (ARRAY['%a']), 'a'::char(4) NOT LIKE ALL (ARRAY['%a']), 'a'::char(2) LIKE ANY ('{"a "}')
+SELECT sum(starts), avg(starts), percentile_cont(0.4) WITHIN GROUP (ORDER BY starts), sum(DISTINCT starts) FROM shifts
+SELECT starts, sum(starts) OVER (ORDER BY starts) FROM shifts
+SELECT tower, percentile_cont(0.37) WITHIN GROUP (ORDER BY seconds * interval '1 hour 1 us') FROM calls GROUP BY 1
+SELECT kind, percentile_cont(ARRAY[0, 0.123, NULL, 1]) WITHIN GROUP (ORDER BY make_interval(months => tower, days => seconds) DESC) FILTER (WHERE dropped AND id < 40) FROM calls GROUP BY 1
+SELECT percentile_cont(NULL::float8) WITHIN GROUP (ORDER BY start_time - timestamptz '2027-01-01'), percentile_cont(1) WITHIN GROUP (ORDER BY start_time - timestamptz '2027-01-01') FROM calls
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY seconds * interval '1 s'), percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY seconds * interval '1 s') FROM calls WHERE id < 0
+SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY seconds * interval '1 s') FROM calls

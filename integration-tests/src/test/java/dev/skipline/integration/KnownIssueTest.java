@@ -141,19 +141,6 @@ class KnownIssueTest {
   }
 
   @Test
-  @ExpectedFailure("K30")
-  void nullSafeCorrelatedExistsTakesLinearTime() throws Exception {
-    // A nested loop makes 10^11 comparisons, and a hash join under a million.
-    assertNotRefused(
-        """
-        SET statement_timeout = '3s';
-        SELECT count(*) FROM generate_series(1, 400000) AS a(k)
-        WHERE EXISTS (SELECT FROM generate_series(-400000, 0) AS b(k) WHERE b.k IS NOT DISTINCT FROM a.k)
-        """,
-        "57014");
-  }
-
-  @Test
   @ExpectedFailure("N413")
   void retryOfOneShardOfDroppedLoadIsRefused() throws Exception {
     cluster.executeSql("CREATE TABLE sharded (id integer)");

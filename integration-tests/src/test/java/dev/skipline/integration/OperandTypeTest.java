@@ -96,13 +96,4 @@ class OperandTypeTest {
                 "CREATE MATERIALIZED VIEW totals AS SELECT plan, sum(amount) FROM charges GROUP BY 1"))
         .doesNotThrowAnyException();
   }
-
-  @Test
-  @ExpectedFailure("N53")
-  void aggregatesAcceptDifferentOrders() {
-    assertThatCode(() ->
-            cluster.queryRows(
-                "SELECT array_agg(a ORDER BY b), array_agg(b ORDER BY a) FROM (VALUES (1, 2)) v(a, b)"))
-        .doesNotThrowAnyException();
-  }
 }

@@ -173,6 +173,72 @@ class SqlFeatureDifferentialTest extends DifferentialTestBase {
   }
 
   @Test
+  void lateralFormsMatch() throws Exception {
+    List<String> inputs =
+        new ArrayList<>(
+            List.of(
+                "generate_series(1, t.tower % 4) l(n)",
+                "unnest(ARRAY[t.tower, NULL]) WITH ORDINALITY l(n)",
+                "(SELECT t.height * 2 AS n) l",
+                "(SELECT t.height AS n WHERE t.tower > 5) l",
+                "(SELECT generate_series(1, t.tower % 3) + 1 AS n, t.height) l"));
+    for (String query :
+        List.of(
+            "SELECT id AS n, 1 FROM calls WHERE %s",
+            "SELECT seconds AS n FROM calls WHERE %s ORDER BY charge DESC, id LIMIT 2",
+            "SELECT id AS n, coalesce(kind, '') FROM calls WHERE %s ORDER BY id LIMIT 2 OFFSET 20",
+            "SELECT id AS n FROM calls WHERE %s ORDER BY id LIMIT 0",
+            "SELECT id + t.height AS n FROM calls WHERE %s ORDER BY id LIMIT 1",
+            "SELECT 3 AS n FROM calls WHERE %s LIMIT 3",
+            "SELECT * FROM (SELECT id AS n FROM calls WHERE %s ORDER BY id DESC) s LIMIT 1",
+            "SELECT DISTINCT seconds / 30 AS n FROM calls WHERE %s ORDER BY 1 LIMIT 2",
+            "SELECT count(*) + t.height AS n, max(id) FROM calls WHERE %s",
+            "SELECT count(*) AS n, kind FROM calls WHERE %s GROUP BY 2 ORDER BY 1 DESC, 2 LIMIT 2",
+            "SELECT sum(id) AS n FROM (SELECT id FROM calls WHERE %s ORDER BY id LIMIT 3) s")) {
+      Stream.of(
+              "tower = t.tower",
+              "tower IS NOT DISTINCT FROM t.tower AND dropped AND t.height > 2",
+              "tower = t.tower AND seconds > t.height")
+          .forEach(condition -> inputs.add("(" + query.formatted(condition) + ") l"));
+    }
+    compareCombinations(
+        "SELECT t.tower, l.* FROM towers t %s JOIN LATERAL %s ON %s",
+        List.of("INNER", "LEFT"),
+        inputs,
+        List.of("true", "n > t.height / 4", "true WHERE n IS NULL OR t.tower < 3"));
+  }
+
+  @Test
+  void membershipInManyValuesMatches() throws Exception {
+    try (DifferentialSession session = openSession()) {
+      session.executeOnBoth(
+          "CREATE TABLE accounts AS SELECT nullif(i * 2, 4) AS number FROM generate_series(1, 600000) i");
+      session.executeOnPostgres("ANALYZE accounts; SET work_mem = '256MB'");
+      for (String values :
+          List.of(
+              "TABLE accounts",
+              "SELECT coalesce(number, 0)::bigint FROM accounts",
+              "SELECT number FROM accounts WHERE number % 2 <> 0")) {
+        for (String query :
+            List.of(
+                "SELECT id, tower IN (%s) FROM calls",
+                "SELECT id FROM calls WHERE dropped OR tower + 2 NOT IN (%s)",
+                "SELECT kind, count(*) FILTER (WHERE (seconds IN (%s)) IS NULL) FROM calls GROUP BY 1",
+                "SELECT tower IN (%s) AS is_known, count(*) FROM calls GROUP BY is_known ORDER BY 1",
+                "SELECT count(*) FROM calls GROUP BY dropped, CASE WHEN tower NOT IN (%s) THEN kind END",
+                "SELECT tower IN (%1$s), count(*) FROM calls GROUP BY tower IN (%1$s) ORDER BY tower IN (%1$s)",
+                "SELECT tower, tower IN (%s), count(*) IN (%1$s) FROM calls GROUP BY 1")) {
+          Throwable postgresError =
+              session
+                  .compareOutcomes(query.formatted(values), DifferentialSession.Mode.UNCACHED)
+                  .error();
+          assertThat(postgresError).isNull();
+        }
+      }
+    }
+  }
+
+  @Test
   void rangeJoinFormsMatch() throws Exception {
     String series =
         """

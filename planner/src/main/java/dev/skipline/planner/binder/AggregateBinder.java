@@ -8,6 +8,7 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.function.RowKeys;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.sql.Node;
@@ -22,15 +23,50 @@ import org.jspecify.annotations.Nullable;
 final class AggregateBinder {
   private static final Set<String> ORDER_SENSITIVE_FUNCTIONS = Set.of("array_agg", "string_agg");
 
+  /** As in PostgreSQL, these convert a time to an interval. */
+  private static final Set<AggregateFunction> INTERVAL_FUNCTIONS =
+      Set.of(AggregateFunction.SUM, AggregateFunction.AVG, AggregateFunction.PERCENTILE_CONT);
+
   private AggregateBinder() {}
 
   /**
-   * Binds {@code call}.
-   *
-   * @param binder a new binder for its arguments
-   * @param calls receives the input order that the call needs; null for a window function
+   * Adds {@code call} to {@code calls}, and returns its value. {@code binder} is a new one for its
+   * arguments.
    */
-  static AggregateCall bindAggregate(
+  static Expression bindResult(
+      Node.FunctionCall call, ExpressionBinder binder, DeferredCalls calls) {
+    BindContext context = binder.context;
+    Operands operands = bindOperands(call, binder, calls);
+    List<Expression> arguments = operands.arguments;
+    if (AggregateFunction.findByName(call.name()) == AggregateFunction.PERCENTILE_CONT
+        && arguments.getFirst().type().equals(DataType.INTERVAL)) {
+      return IntervalPercentiles.bindResult(arguments, operands.filter, calls, context);
+    }
+    AggregateCall aggregate = createAggregate(call, operands, context);
+    if (dependsOnRowOrder(aggregate)) {
+      context.markUnrepeatable();
+    }
+    return calls.addAggregate(aggregate, context.plans);
+  }
+
+  /** Binds the aggregate of a window function. */
+  static AggregateCall bindAggregate(Node.FunctionCall call, ExpressionBinder binder) {
+    return createAggregate(call, bindOperands(call, binder, null), binder.context);
+  }
+
+  private record Operands(List<Expression> arguments, Expression filter) {}
+
+  private static AggregateCall createAggregate(
+      Node.FunctionCall call, Operands operands, BindContext context) {
+    AggregateCall aggregate =
+        context.factory.createAggregate(
+            call.name(), operands.arguments, call.distinct(), operands.filter);
+    aggregate.arguments().forEach(context.parameters::inferTypes);
+    return aggregate;
+  }
+
+  /** {@code calls} receives the input order that the call needs; null for a window function. */
+  private static Operands bindOperands(
       Node.FunctionCall call, ExpressionBinder binder, @Nullable DeferredCalls calls) {
     BindContext context = binder.context;
     AggregateFunction function = requireNonNull(AggregateFunction.findByName(call.name()));
@@ -48,22 +84,20 @@ final class AggregateBinder {
       throw BrokerCalls.createUndefinedFunctionError(call.name(), List.of());
     }
     List<Expression> arguments = bindArguments(call, function, binder);
-    if (!call.order().isEmpty()) {
-      bindOrder(call, arguments, binder, calls);
+    Expression orderFilter =
+        call.order().isEmpty() ? Expression.TRUE : bindOrder(call, arguments, binder, calls);
+    if (INTERVAL_FUNCTIONS.contains(function)
+        && !arguments.isEmpty()
+        && arguments.getFirst().type().kind() == TypeKind.TIME) {
+      arguments.set(0, context.createCast(arguments.getFirst(), DataType.INTERVAL));
     }
     Expression filter =
         call.filter() == null ? Expression.TRUE : binder.bindPredicate(call.filter());
     if (calls != null && binder.readsOnlyOuterColumns()) {
       throw SqlErrors.createUnsupportedError(
-          "an aggregate of an outer query's columns in a subquery");
+          "a subquery in an aggregate of an outer query's columns");
     }
-    AggregateCall aggregate =
-        context.factory.createAggregate(call.name(), arguments, call.distinct(), filter);
-    aggregate.arguments().forEach(context.parameters::inferTypes);
-    if (calls == null || dependsOnRowOrder(aggregate)) {
-      context.markUnrepeatable();
-    }
-    return aggregate;
+    return new Operands(arguments, DeferredCalls.combineFilters(orderFilter, filter));
   }
 
   /** Whether two runs on the same rows can give results that are not equal. */
@@ -114,8 +148,12 @@ final class AggregateBinder {
         call.name());
   }
 
-  /** The engine sorts the aggregated values themselves if the last argument gives a direction. */
-  private static void bindOrder(
+  /**
+   * The engine sorts the aggregated values themselves if the last argument gives a direction.
+   *
+   * @return a condition to add to the aggregate's filter
+   */
+  private static Expression bindOrder(
       Node.FunctionCall call,
       List<Expression> arguments,
       ExpressionBinder binder,
@@ -144,8 +182,10 @@ final class AggregateBinder {
         throw SqlErrors.createUnsupportedError(
             "an aggregate with DISTINCT and an order other than that of its argument");
       } else {
-        calls.requireAggregateOrder(keys, OrderItem.toSortKeys(call.order()));
+        return calls.requireAggregateOrder(
+            keys, OrderItem.toSortKeys(call.order()), binder.context.plans);
       }
     }
+    return Expression.TRUE;
   }
 }

@@ -67,7 +67,7 @@ public final class AssignmentBinder {
     }
     if (!(plan instanceof Plan.Selection(Plan.Scan scan, List<Expression> conjuncts))
         || context.hasVolatileCall()
-        || RollupBinder.containsSubquery(query)
+        || SyntaxNodes.containsSubquery(query)
         || !conjuncts.stream().allMatch(RollupBinder::dependsOnRowAlone)) {
       return null;
     }
@@ -85,14 +85,14 @@ public final class AssignmentBinder {
    */
   public static Set<String> collectOuterColumnNames(
       FromItem target, Query subquery, BindContext context) {
-    Relation outer = new FromBinder(context, EnclosingScope.NONE).bindItem(target);
+    Relation outer = new FromBinder(context, EnclosingScope.NONE, null).bindItem(target);
     Correlation correlation = new Correlation(context, outer::findColumn);
     var _ =
         correlation.checkQuery((pass, resolver) ->
             new QueryBinder(pass)
                 .bindQuery(subquery, EnclosingScope.NONE.withOuterColumns(outer, resolver)));
     return correlation.getOuterColumns().keySet().stream()
-        .map(Node.ColumnName::name)
+        .map(name -> ((Node.ColumnName) name).name())
         .collect(Collectors.toSet());
   }
 

@@ -20,6 +20,7 @@ import dev.skipline.sql.SqlLimits;
 import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -243,6 +244,22 @@ public final class BindContext {
   public static boolean mayNeedConstant(SqlException failure) {
     return failure.getState() == SqlState.INVALID_COLUMN_REFERENCE
         || failure.getState() == SqlState.FEATURE_NOT_SUPPORTED;
+  }
+
+  /**
+   * Returns null if {@code binder} fails at a clause that needs the constant of an outer column.
+   */
+  <T> @Nullable T tryBindWithoutConstants(Supplier<@Nullable T> binder) {
+    int depth = counters.depth;
+    try {
+      return binder.get();
+    } catch (SqlException failure) {
+      if (!mayNeedConstant(failure)) {
+        throw failure;
+      }
+      counters.depth = depth;
+      return null;
+    }
   }
 
   BindContext startCheckingPass() {

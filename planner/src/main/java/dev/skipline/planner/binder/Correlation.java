@@ -29,11 +29,18 @@ import org.jspecify.annotations.Nullable;
 final class Correlation {
   private static final int BYTES_PER_CACHED_VALUE = 64;
 
+  /** The cache is full at this fraction of the statement's memory. */
+  private static final int CACHE_MEMORY_DIVISOR = 8;
+
+  /** Each row of one batch of outer rows may hold an uncharged result of this size. */
+  private static final int MAX_UNCHARGED_RESULT_BYTES = 2048;
+
   private final BindContext context;
   private final EnclosingScope.ColumnResolver outer;
-  private final Map<Node.ColumnName, Expression> outerColumns = new LinkedHashMap<>();
+  private final Map<Node, Expression> outerColumns = new LinkedHashMap<>();
   private boolean isVolatile;
   private boolean hasRun;
+  private long chargedBytes;
 
   /** Whether the query has one result, which has been computed. */
   private boolean isResultKnown;
@@ -61,7 +68,7 @@ final class Correlation {
     return checked;
   }
 
-  Map<Node.ColumnName, Expression> getOuterColumns() {
+  Map<Node, Expression> getOuterColumns() {
     return outerColumns;
   }
 
@@ -104,11 +111,39 @@ final class Correlation {
     return _ -> results.computeResult(syntax, () -> query.apply(values));
   }
 
-  /** Returns {@code function} with a result cached for each list of outer values. */
+  /**
+   * Returns {@code function} with results cached by outer values. A full cache omits small ones.
+   */
   <T> Function<List<@Nullable Object>, T> cacheResults(
       Function<List<@Nullable Object>, T> function) {
     Map<List<@Nullable Object>, T> results = new HashMap<>();
-    return isVolatile ? function : values -> results.computeIfAbsent(values, function);
+    MemoryBudget memory = context.environment.getMemory();
+    return values -> {
+      T result = results.get(values);
+      if (result != null) {
+        return result;
+      }
+      long earlierBytes = chargedBytes;
+      result = function.apply(values);
+      long resultBytes = chargedBytes - earlierBytes;
+      if (resultBytes <= MAX_UNCHARGED_RESULT_BYTES
+          && (isVolatile || earlierBytes > memory.getLimitBytes() / CACHE_MEMORY_DIVISOR)) {
+        addCharge(-resultBytes);
+      } else if (!isVolatile) {
+        results.put(values, result);
+      }
+      return result;
+    };
+  }
+
+  /** Charges {@code bytes} to the statement, or releases them if they are negative. */
+  void addCharge(long bytes) {
+    if (bytes > 0) {
+      context.environment.getMemory().reserveBytes(bytes);
+    } else {
+      context.environment.getMemory().releaseBytes(-bytes);
+    }
+    chargedBytes += bytes;
   }
 
   /**
@@ -137,7 +172,7 @@ final class Correlation {
   Batch runQuery(
       List<@Nullable Object> values,
       BiFunction<BindContext, EnclosingScope.ColumnResolver, Plan> binder) {
-    Map<Node.ColumnName, Expression> constants = new HashMap<>();
+    Map<Node, Expression> constants = new HashMap<>();
     outerColumns.forEach((name, column) ->
         constants.put(name, new Constant(values.get(constants.size()), column.type())));
     BindingEnvironment environment = context.environment;
@@ -153,18 +188,15 @@ final class Correlation {
               () -> environment.runQuery(firstPass, pass -> binder.apply(pass, constants::get)));
     }
 
-    environment
-        .getMemory()
-        .reserveBytes(
-            rows.estimateBytes()
-                + values.stream()
-                    .mapToLong(value ->
-                        isVolatile
-                            ? 0
-                            : Math.max(
-                                BYTES_PER_CACHED_VALUE, ObjectVector.estimateValueBytes(value)))
-                    .sum()
-                + (long) BYTES_PER_CACHED_VALUE * rows.rowCount());
+    addCharge(
+        rows.estimateBytes()
+            + values.stream()
+                .mapToLong(value ->
+                    isVolatile
+                        ? 0
+                        : Math.max(BYTES_PER_CACHED_VALUE, ObjectVector.estimateValueBytes(value)))
+                .sum()
+            + (long) BYTES_PER_CACHED_VALUE * rows.rowCount());
     return rows;
   }
 
@@ -175,10 +207,7 @@ final class Correlation {
   List<@Nullable Object> boxRows(Batch rows) {
     List<@Nullable Object> values = Vectors.boxValues(rows.getColumn(0));
     if (rows.getColumn(0) instanceof TextVector text) {
-      context
-          .environment
-          .getMemory()
-          .releaseBytes(Math.max(0, rows.estimateBytes() - Vectors.countTextBytes(text)));
+      addCharge(-Math.max(0, rows.estimateBytes() - Vectors.countTextBytes(text)));
     }
     return values;
   }

@@ -1,10 +1,15 @@
 package dev.skipline.planner.binder;
 
 import static dev.skipline.engine.plan.PlanExpressions.concatenate;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
+import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expression.Parameter;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.function.FunctionProperties;
@@ -14,9 +19,13 @@ import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.plan.WindowCall;
 import dev.skipline.planner.optimizer.Disjunctions;
+import dev.skipline.planner.optimizer.NullSafeKeys;
 import dev.skipline.planner.plan.PlanContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,15 +41,71 @@ final class Decorrelation {
   private static final Set<String> TOLERATED_FUNCTIONS =
       Set.of("+", "-", "*", "like", "ilike", "substring");
 
+  private static final Set<AggregateFunction> COUNTS =
+      Set.of(
+          AggregateFunction.COUNT,
+          AggregateFunction.APPROX_COUNT_DISTINCT,
+          AggregateFunction.REGR_COUNT);
+
+  private final BindContext context;
   private final PlanContext plans;
-  private final Set<Expression> placeholders;
+  private final boolean numbersRows;
+  private final Map<Expression, Expression> valuesByPlaceholder = new HashMap<>();
+  private final Map<Expression, Expression> placeholdersByValue = new HashMap<>();
 
   /** The predicates that were removed from the plans returned so far. */
   private final List<Expression> conditions = new ArrayList<>();
 
-  Decorrelation(PlanContext plans, Set<Expression> placeholders) {
-    this.plans = plans;
-    this.placeholders = placeholders;
+  /** {@code numbersRows} lets a correlated LIMIT become a window over the rows of all keys. */
+  Decorrelation(BindContext context, boolean numbersRows) {
+    this.context = context;
+    this.numbersRows = numbersRows;
+    plans = context.plans;
+  }
+
+  /** Returns a resolver that gives placeholders for the values of {@code outer}. */
+  EnclosingScope.ColumnResolver hideOuterValues(EnclosingScope.ColumnResolver outer) {
+    return name -> {
+      Expression column = outer.findColumn(name);
+      return column == null ? null : hideOuterValue(column);
+    };
+  }
+
+  Expression hideOuterValue(Expression value) {
+    return value instanceof Constant
+        ? value
+        : placeholdersByValue.computeIfAbsent(
+            value,
+            _ -> {
+              Expression placeholder = context.createPlaceholder(value.type());
+              valuesByPlaceholder.put(placeholder, value);
+              return placeholder;
+            });
+  }
+
+  boolean hasOuterValues() {
+    return !valuesByPlaceholder.isEmpty();
+  }
+
+  Expression restoreOuterValues(Expression expression) {
+    return Expressions.rewrite(
+        expression, node -> node instanceof Parameter ? valuesByPlaceholder.get(node) : null);
+  }
+
+  /**
+   * Returns {@code value} for a left join with the groups of {@code aggregate}. Without a matching
+   * row, a count is 0 and any other aggregate is NULL.
+   */
+  Expression replaceMissingCounts(Expression value, Plan.Aggregate aggregate) {
+    return Expressions.rewrite(
+        value,
+        node -> {
+          int index = node instanceof ColumnReference ? aggregate.outputs().indexOf(node) : -1;
+          return index >= 0
+                  && COUNTS.contains(aggregate.groups().aggregates().get(index).function())
+              ? context.factory.createCall("coalesce", node, new Constant(0L, node.type()))
+              : null;
+        });
   }
 
   List<Expression> getConditions() {
@@ -63,7 +128,7 @@ final class Decorrelation {
 
   private static boolean callsBrokerPerRow(Expression expression) {
     return expression instanceof Call call
-        && !call.arguments().isEmpty()
+        && !call.arguments().stream().allMatch(Constant.class::isInstance)
         && (BrokerExpressions.isBrokerCall(call)
             || call.arguments().stream().anyMatch(Decorrelation::callsBrokerPerRow));
   }
@@ -78,7 +143,7 @@ final class Decorrelation {
   boolean readsOuterColumn(Expression expression) {
     return expression instanceof Call call
         ? call.arguments().stream().anyMatch(this::readsOuterColumn)
-        : expression instanceof Parameter && placeholders.contains(expression);
+        : expression instanceof Parameter && valuesByPlaceholder.containsKey(expression);
   }
 
   private boolean isCorrelated(Plan plan) {
@@ -107,6 +172,9 @@ final class Decorrelation {
       return left == null || right == null
           ? null
           : new Plan.Join(JoinKind.INNER, left, right, extractConditions(join.conditions()));
+    }
+    if (numbersRows && plan instanceof Plan.Limit limit) {
+      return limitEachKey(limit);
     }
     boolean commutes =
         switch (plan) {
@@ -143,8 +211,83 @@ final class Decorrelation {
 
   private List<Expression> extractConditions(List<Expression> conjuncts) {
     List<Expression> remaining = Disjunctions.factorConjuncts(conjuncts);
-    remaining.removeIf(conjunct -> readsOuterColumn(conjunct) && conditions.add(conjunct));
+    remaining.removeIf(
+        conjunct -> readsOuterColumn(conjunct) && conditions.addAll(listKeyConditions(conjunct)));
     return remaining;
+  }
+
+  /**
+   * Returns {@code conjunct}, or equalities in its place if it is a null-safe comparison of keys.
+   */
+  private List<Expression> listKeyConditions(Expression conjunct) {
+    return NullSafeKeys.splitCondition(conjunct, equality -> findInnerOperand(equality) >= 0);
+  }
+
+  /** Numbers the rows of each combination of keys, and keeps those that {@code limit} returns. */
+  private @Nullable Plan limitEachKey(Plan.Limit limit) {
+    Plan input =
+        limit.input() instanceof Plan.Project project
+                && project.expressions().equals(project.outputs())
+            ? project.input()
+            : limit.input();
+    List<SortKey> order = List.of();
+    if (input instanceof Plan.Sort sort && sort.limit() == ScanOutput.NO_LIMIT) {
+      order = sort.order();
+      input = sort.input();
+    }
+    int firstCondition = conditions.size();
+    // A window does not keep the order of a subquery, and OFFSET 0 alone is a barrier.
+    Plan rows =
+        limit.count() == ScanOutput.NO_LIMIT || containsSort(input)
+            ? null
+            : pullUpConditions(input);
+    if (rows == null || !areKeyConditions(firstCondition)) {
+      return null;
+    }
+    List<Expression> keys =
+        conditions.subList(firstCondition, conditions.size()).stream()
+            .filter(condition -> findInnerOperand(condition) >= 0)
+            .map(condition -> ((Call) condition).arguments().get(findInnerOperand(condition)))
+            .distinct()
+            .toList();
+    Map<Integer, ColumnReference> columnsById =
+        Maps.uniqueIndex(input.outputs(), ColumnReference::column);
+    List<Expression> orderKeys = new ArrayList<>();
+    List<SortKey> windowOrder = new ArrayList<>();
+    for (SortKey key : order) {
+      windowOrder.add(new SortKey(orderKeys.size(), key.descending(), key.nullsFirst()));
+      orderKeys.add(requireNonNull(columnsById.get(key.column())));
+    }
+    var call =
+        new WindowCall(
+            WindowCall.Kind.ROW_NUMBER,
+            List.of(),
+            null,
+            keys,
+            orderKeys,
+            windowOrder,
+            WindowCall.FrameUnit.RANGE,
+            new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, 0, List.of()),
+            new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, 0, List.of()));
+    ColumnReference number = plans.allocateColumn(DataType.BIGINT);
+    long end = LongMath.saturatedAdd(limit.offset(), limit.count());
+    return new Plan.Selection(
+        new Plan.Window(rows, call, number),
+        List.of(
+            context.factory.createCall("<=", number, new Constant(end, DataType.BIGINT)),
+            context.factory.createCall(
+                ">", number, new Constant(limit.offset(), DataType.BIGINT))));
+  }
+
+  private static boolean containsSort(Plan plan) {
+    return plan instanceof Plan.Sort
+        || plan.getInputs().stream().anyMatch(Decorrelation::containsSort);
+  }
+
+  /** Whether the conditions from {@code firstCondition} on keep or discard all rows of a key. */
+  private boolean areKeyConditions(int firstCondition) {
+    return conditions.subList(firstCondition, conditions.size()).stream()
+        .allMatch(condition -> findInnerOperand(condition) >= 0 || readsNoInnerColumn(condition));
   }
 
   /**
@@ -165,8 +308,7 @@ final class Decorrelation {
    */
   Plan.@Nullable Aggregate addConditionKeys(Plan.Aggregate aggregate, int firstCondition) {
     List<Expression> pulled = conditions.subList(firstCondition, conditions.size());
-    if (!pulled.stream()
-        .allMatch(condition -> findInnerOperand(condition) >= 0 || readsNoInnerColumn(condition))) {
+    if (!areKeyConditions(firstCondition)) {
       return null;
     }
     Map<Expression, ColumnReference> keys = new LinkedHashMap<>();

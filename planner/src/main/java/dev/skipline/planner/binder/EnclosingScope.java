@@ -19,9 +19,11 @@ record EnclosingScope(
     @Nullable VisibleTable commonTables) {
   static final EnclosingScope NONE = new EnclosingScope(_ -> null, List.of(), null);
 
-  /** Resolves a column of an outer query to a constant or a placeholder. */
+  /**
+   * Resolves a column name or an aggregate call of an outer query to a constant or a placeholder.
+   */
   interface ColumnResolver {
-    @Nullable Expression findColumn(Node.ColumnName name);
+    @Nullable Expression findColumn(Node name);
 
     default ColumnResolver orElse(ColumnResolver fallback) {
       return name -> {

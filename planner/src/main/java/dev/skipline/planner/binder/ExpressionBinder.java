@@ -3,8 +3,8 @@ package dev.skipline.planner.binder;
 import com.google.common.collect.Iterables;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
@@ -23,11 +23,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ final class ExpressionBinder {
   private final IdentityHashMap<Node, Expression> sharedOperands = new IdentityHashMap<>();
 
   private @Nullable SubqueryJoins joins;
+  private @Nullable DeferredCalls setCalls;
   private @Nullable Map<Integer, Expression> sharedSubqueries;
   private boolean marksOrigins;
   private int variableCount;
@@ -100,6 +103,18 @@ final class ExpressionBinder {
    */
   ExpressionBinder shareSubqueries(@Nullable Map<Integer, Expression> values) {
     sharedSubqueries = values;
+    return this;
+  }
+
+  /** Lets this binder add set-returning calls to {@code target}, whatever its stage. */
+  ExpressionBinder allowSets(DeferredCalls target) {
+    setCalls = target;
+    return this;
+  }
+
+  /** Gives each node in {@code values} its value there, instead of binding it. */
+  ExpressionBinder shareValues(IdentityHashMap<Node, Expression> values) {
+    sharedOperands.putAll(values);
     return this;
   }
 
@@ -161,6 +176,10 @@ final class ExpressionBinder {
             yield all ? context.createCall("not", List.of(membership)) : membership;
           }
           case Node.Quantified quantified -> {
+            Expression joined = bindLargeMembership(quantified);
+            if (joined != null) {
+              yield joined;
+            }
             // As in PostgreSQL, a subquery decides a parameter's type before the left operand does.
             Expression subquery =
                 quantified.array() instanceof Node.Subquery set
@@ -421,7 +440,7 @@ final class ExpressionBinder {
   /** Evaluates a bigint that reads no column. A checking pass returns 0. */
   @Nullable Long bindInteger(Node node) {
     Expression value = context.coerceToType(bindExpression(node), DataType.BIGINT);
-    if ((context.executing && BrokerExpressions.requiresBroker(value))
+    if ((context.executing && !RollupBinder.dependsOnRowAlone(value))
         || !Expressions.collectColumns(value).isEmpty()) {
       throw SqlException.of(
           SqlState.INVALID_COLUMN_REFERENCE, "a row count in %s must be constant", clause);
@@ -429,11 +448,78 @@ final class ExpressionBinder {
     return context.executing ? (Long) ExpressionEvaluator.evaluateConstant(value) : Long.valueOf(0);
   }
 
-  @Nullable Expression findColumn(Node.ColumnName name) {
+  /** Implements {@link EnclosingScope.ColumnResolver}. */
+  @Nullable Expression findColumn(Node name) {
+    if (name instanceof Node.FunctionCall call) {
+      return input.isReadBy(call)
+          ? bindExpression(call)
+          : enclosing.outerColumns().findColumn(call);
+    }
     Expression column = input.findColumn(name);
     inputReferenceCount += column != null ? 1 : 0;
     readsOuterColumn |= column == null;
     return column != null ? markColumn(column) : enclosing.outerColumns().findColumn(name);
+  }
+
+  /** Whether {@code value} reads columns of FROM, and no others. */
+  boolean readsInputOnly(Expression value) {
+    Set<ColumnReference> columns = new HashSet<>(Expressions.collectColumns(value));
+    return !columns.isEmpty() && input.plan().outputs().containsAll(columns);
+  }
+
+  /**
+   * Whether a subquery that reads {@code outerNames} can be joined with the rows of FROM. Unless it
+   * reads those, it may be evaluated after an aggregate.
+   */
+  boolean canJoinFor(Set<Node> outerNames) {
+    return stage == Stage.INPUT || outerNames.stream().anyMatch(input::isReadBy);
+  }
+
+  /** As in PostgreSQL, an aggregate belongs to the innermost query whose columns it reads. */
+  private @Nullable Expression findOuterAggregate(Node.FunctionCall call) {
+    if (enclosing.outerRelations().isEmpty()
+        || SyntaxNodes.containsSubquery(call)
+        || input.isReadBy(call)) {
+      return null;
+    }
+    Expression value = enclosing.outerColumns().findColumn(call);
+    if (value == null) {
+      return null;
+    }
+    boolean readsChar =
+        SyntaxNodes.listNodes(call, Node.Cast.class).stream()
+            .anyMatch(cast -> cast.target().type().hasBlankPadding());
+    for (Node.ColumnName name : SyntaxNodes.listNodes(call, Node.ColumnName.class)) {
+      readsChar |= resolveColumn(name).stringType() == StringType.BPCHAR;
+    }
+    // The string type of the result is known only where the arguments are bound.
+    if (readsChar && StringType.of(value.type()) != StringType.NONE) {
+      throw SqlErrors.createUnsupportedError(
+          "an aggregate of an outer query's character(n) values in a subquery");
+    }
+    readsOuterColumn = true;
+    return value;
+  }
+
+  private Expression bindAggregate(Node.FunctionCall call) {
+    DeferredCalls target = requireStage(Stage.GROUPED, SqlState.GROUPING_ERROR, "aggregate");
+    return AggregateBinder.bindResult(
+        call, allowCalls(target, Stage.INPUT, "the arguments of an aggregate"), target);
+  }
+
+  /** Returns null unless {@code node} is an IN or NOT IN with too many values for a list. */
+  private @Nullable Expression bindLargeMembership(Node.Quantified node) {
+    SubqueryJoins target = findSubqueryJoins();
+    Expression membership =
+        target != null
+                && node.operator().equals(node.all() ? "<>" : "=")
+                && node.array() instanceof Node.Subquery set
+                && set.kind() == Node.SubqueryKind.SET
+            ? new SubqueryBinder(this, set).bindLargeMembership(node.left(), target)
+            : null;
+    return membership != null && node.all()
+        ? context.createCall("not", List.of(membership))
+        : membership;
   }
 
   Expression markColumn(Expression inputColumn) {
@@ -496,12 +582,8 @@ final class ExpressionBinder {
           window, _ -> context.plans.allocateColumn(WindowBinder.getResultType(window)));
     }
     if (context.factory.isAggregate(call.name())) {
-      DeferredCalls target = requireStage(Stage.GROUPED, SqlState.GROUPING_ERROR, "aggregate");
-      AggregateCall aggregate =
-          AggregateBinder.bindAggregate(
-              call, allowCalls(target, Stage.INPUT, "the arguments of an aggregate"), target);
-      return target.aggregates.computeIfAbsent(
-          aggregate, _ -> context.plans.allocateColumn(aggregate.type()));
+      Expression outerValue = findOuterAggregate(call);
+      return outerValue != null ? outerValue : bindAggregate(call);
     }
     if (WindowBinder.findKind(call.name()) != null) {
       throw SqlException.of(
@@ -532,7 +614,9 @@ final class ExpressionBinder {
     List<Expression> arguments = bindArguments(call.name(), call.arguments());
     if (SetFunctions.isSetFunction(call)) {
       DeferredCalls target =
-          requireStage(Stage.PROJECTION, SqlState.FEATURE_NOT_SUPPORTED, "set-returning");
+          setCalls != null
+              ? setCalls
+              : requireStage(Stage.PROJECTION, SqlState.FEATURE_NOT_SUPPORTED, "set-returning");
       Expression array = SetFunctions.bindArray(call.name(), arguments, context);
       if (!Collections.disjoint(Expressions.collectColumns(array), target.sets.values())) {
         throw SqlErrors.createUnsupportedError("nesting of set-returning functions");

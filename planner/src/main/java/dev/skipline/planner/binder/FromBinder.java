@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds FROM clauses. */
 final class FromBinder {
@@ -36,11 +37,19 @@ final class FromBinder {
    */
   private final EnclosingScope lateralScope;
 
-  FromBinder(BindContext context, EnclosingScope enclosing) {
-    this(context, enclosing, enclosing);
+  /** The WHERE clause of the SELECT, which is used only for estimates. */
+  private final @Nullable Node where;
+
+  FromBinder(BindContext context, EnclosingScope enclosing, @Nullable Node where) {
+    this(context, enclosing, enclosing, where);
   }
 
-  private FromBinder(BindContext context, EnclosingScope enclosing, EnclosingScope lateralScope) {
+  private FromBinder(
+      BindContext context,
+      EnclosingScope enclosing,
+      EnclosingScope lateralScope,
+      @Nullable Node where) {
+    this.where = where;
     this.context = context;
     this.enclosing = enclosing;
     this.lateralScope = lateralScope;
@@ -164,9 +173,10 @@ final class FromBinder {
                               pass,
                               enclosing,
                               lateralScope.withOuterColumns(
-                                  left, leftColumns.orElse(lateralScope.outerColumns())))
+                                  left, leftColumns.orElse(lateralScope.outerColumns())),
+                              where)
                           .bindItem(join.right()))
-              .bindJoin();
+              .bindJoin(where);
       if (lateral != null) {
         return lateral;
       }

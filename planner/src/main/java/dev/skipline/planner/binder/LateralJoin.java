@@ -7,12 +7,15 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.planner.optimizer.RowEstimates;
 import dev.skipline.sql.FromItem;
+import dev.skipline.sql.Node;
 import dev.skipline.sql.SqlErrors;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -22,7 +25,10 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Binds a join whose right input reads columns of the left, as a {@link Correlation}. */
+/**
+ * Binds a join whose right input reads columns of the left, by a {@link LateralRewrite} if it can
+ * and otherwise as a {@link Correlation}.
+ */
 final class LateralJoin {
   /** A row travels between two operators as one opaque value. */
   private static final DataType ROW_TYPE = DataType.ofArray(DataType.TEXT);
@@ -59,8 +65,12 @@ final class LateralJoin {
     };
   }
 
-  /** Returns null if the right input reads no column of the left. */
-  @Nullable Relation bindJoin() {
+  /**
+   * Returns null if the right input reads no column of the left.
+   *
+   * @param where the WHERE clause of the join's SELECT
+   */
+  @Nullable Relation bindJoin(@Nullable Node where) {
     Relation checked = correlation.checkQuery(rightBinder);
     if (correlation.getOuterColumns().isEmpty()) {
       return null;
@@ -75,6 +85,16 @@ final class LateralJoin {
     }
     FromBinder.checkDistinctRelations(left, checked);
 
+    if (context.executing) {
+      Relation rewritten =
+          new LateralRewrite(context, enclosing, join, left, rightBinder)
+              .bindJoin(checked, () -> estimateLeftRows(where));
+      if (rewritten != null) {
+        return rewritten;
+      }
+      // Like a CTE, the right input may read outer columns that the plan does not show.
+      context.addCommonTable();
+    }
     List<DataType> types = Lists.transform(checked.columns(), column -> column.value().type());
     var _ = correlation.checkQuery((pass, resolver) -> bindMatches(pass, resolver, types));
     Function<List<@Nullable Object>, Batch> results =
@@ -87,14 +107,7 @@ final class LateralJoin {
             arguments -> viewRows(results.apply(arguments.values())));
 
     ColumnReference row = context.plans.allocateColumn(ROW_TYPE);
-    // Unnest pads to its longest array, so an array of one element keeps a row without matches.
-    Plan pairs =
-        join.kind().preservesLeft()
-            ? new Plan.Unnest(
-                left.plan(),
-                List.of(matches, new Constant(List.of(1L), DataType.ofArray(DataType.INTEGER))),
-                List.of(row, context.plans.allocateColumn(DataType.INTEGER)))
-            : new Plan.Unnest(left.plan(), List.of(matches), List.of(row));
+    Plan pairs = createUnnest(left.plan(), List.of(matches), List.of(row), join, context);
     List<Expression> fields = new ArrayList<>();
     for (DataType type : types) {
       int index = fields.size();
@@ -136,6 +149,43 @@ final class LateralJoin {
               .bindPredicate(join.condition());
     }
     return joined;
+  }
+
+  /** Unnest pads to its longest array, so in a left join one more keeps a row without elements. */
+  static Plan createUnnest(
+      Plan input,
+      List<Expression> arrays,
+      List<ColumnReference> elements,
+      FromItem.Join join,
+      BindContext context) {
+    return join.kind().preservesLeft()
+        ? new Plan.Unnest(
+            input,
+            PlanExpressions.concatenate(
+                arrays, List.of(new Constant(List.of(1L), DataType.ofArray(DataType.INTEGER)))),
+            PlanExpressions.concatenate(
+                elements, List.of(context.plans.allocateColumn(DataType.INTEGER))))
+        : new Plan.Unnest(input, arrays, elements);
+  }
+
+  /** Applies the conjuncts of {@code where} that read only the left input. */
+  private double estimateLeftRows(@Nullable Node where) {
+    List<Node> nodes = new ArrayList<>();
+    if (where != null) {
+      SubqueryJoins.collectConjuncts(where, nodes, 0);
+    }
+    List<Expression> conjuncts = new ArrayList<>();
+    for (Node node : nodes) {
+      try {
+        conjuncts.add(
+            new ExpressionBinder(context.startQuery(false), left, EnclosingScope.NONE, "WHERE")
+                .bindPredicate(node));
+      } catch (SqlException _) {
+        // It reads another table, or its error is raised when the clause is bound.
+        Cancellation.checkCurrent();
+      }
+    }
+    return new RowEstimates(context.plans).estimateRows(new Plan.Selection(left.plan(), conjuncts));
   }
 
   /** Returns the right input's rows that satisfy the join condition, converted to {@code types}. */

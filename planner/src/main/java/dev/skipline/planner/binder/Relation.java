@@ -126,8 +126,22 @@ record Relation(Plan plan, List<NamedColumn> columns) {
     return columns.stream().filter(column -> column.matchesQualifier(qualifier)).toList();
   }
 
-  /** Returns null if {@code name} may belong to an outer query. */
-  @Nullable Expression findColumn(Node.ColumnName name) {
+  /** Whether {@code syntax}, which has no subquery, names one of the columns. */
+  boolean isReadBy(Node syntax) {
+    return SyntaxNodes.listNodes(syntax, Node.ColumnName.class).stream()
+        .anyMatch(name -> findNamedColumn(name) != null);
+  }
+
+  /** Implements {@link EnclosingScope.ColumnResolver} for a clause that allows no aggregate. */
+  @Nullable Expression findColumn(Node node) {
+    if (!(node instanceof Node.ColumnName name)) {
+      if (isReadBy(node)) {
+        throw new SqlException(
+            SqlState.GROUPING_ERROR,
+            "aggregate functions are not allowed in the FROM or WHERE clause of their own query");
+      }
+      return null;
+    }
     NamedColumn column = findNamedColumn(name);
     return column == null ? null : column.value();
   }

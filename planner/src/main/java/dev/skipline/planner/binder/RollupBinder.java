@@ -17,7 +17,6 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.RollupSemantics;
 import dev.skipline.core.schema.SchemaChange;
-import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TimeZones;
@@ -30,7 +29,6 @@ import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.plan.FixedPointGrouping;
 import dev.skipline.sql.FromItem;
-import dev.skipline.sql.Node;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.QueryBody;
 import dev.skipline.sql.RelationName;
@@ -41,7 +39,6 @@ import dev.skipline.sql.SqlStatement;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -77,7 +74,7 @@ public final class RollupBinder {
           "a materialized view must be SELECT keys, aggregates FROM table GROUP BY keys, with no other clause");
     }
     // Folding can remove a subquery from the plan, but the text is bound again by each reader.
-    if (containsSubquery(view.query())
+    if (SyntaxNodes.containsSubquery(view.query())
         || !PlanExpressions.concatenate(
                 project.expressions(), PlanExpressions.listInputs(aggregate.groups()))
             .stream()
@@ -127,18 +124,6 @@ public final class RollupBinder {
           failure);
     }
     return new SchemaChange.CreateProjection(table.schema().id(), rollup);
-  }
-
-  static boolean containsSubquery(@Nullable Object syntax) {
-    return switch (syntax) {
-      case Node.Subquery _ -> true;
-      case Record tree -> containsSubquery(CanonicalSyntax.listComponents(tree));
-      case Collection<?> items -> {
-        Cancellation.checkCurrent();
-        yield items.stream().anyMatch(RollupBinder::containsSubquery);
-      }
-      case null, default -> false;
-    };
   }
 
   private static boolean readsTable(Query query, BindingEnvironment environment) {
@@ -298,7 +283,7 @@ public final class RollupBinder {
   private static BoundQuery bindText(Table table, Projection.Rollup rollup, BindContext context) {
     var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
     var select = (QueryBody.Select) SqlParser.parseQuery(rollup.definition()).body();
-    if (containsSubquery(select)) {
+    if (SyntaxNodes.containsSubquery(select)) {
       throw SqlErrors.createUnsupportedError("a subquery in a materialized view");
     }
     Relation source = bindSource(table, rollup, requireNonNull(select.from()), context);

@@ -1,7 +1,6 @@
 package dev.skipline.planner.binder;
 
 import com.google.common.collect.Iterables;
-import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.Batch;
 import java.util.ArrayList;
@@ -18,9 +17,10 @@ final class RowSet {
   private final Set<List<@Nullable Object>> completeRows = new HashSet<>();
   private final List<List<@Nullable Object>> rowsWithNulls = new ArrayList<>();
 
-  RowSet(Batch rows, MemoryBudget memory) {
+  /** The caller charges {@link #estimateBytes}. */
+  RowSet(Batch rows) {
     this.rows = rows;
-    memory.reserveBytes(estimateBytes(rows));
+
     for (int row = 0; row < rows.rowCount(); row++) {
       List<@Nullable Object> fields = normalizeRow(rows, row);
       (fields.contains(null) ? rowsWithNulls : completeRows).add(fields);

@@ -3,6 +3,7 @@ package dev.skipline.planner.binder;
 import static dev.skipline.planner.binder.ExpressionOrigins.removeMarkers;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -73,6 +74,12 @@ final class SelectBinder {
   private final Map<Integer, Node> nodesByOutput = new HashMap<>();
   private final Map<Integer, Expression> untypedValues = new HashMap<>();
 
+  /** See {@link SubqueryKeys}. */
+  private IdentityHashMap<Node, Expression> subqueryKeys = new IdentityHashMap<>(0);
+
+  /** The results of the set-returning functions in GROUP BY. */
+  private final Set<ColumnReference> keyElements = new HashSet<>();
+
   /** Columns with smaller IDs come from FROM. */
   private final int firstComputedId;
 
@@ -108,10 +115,20 @@ final class SelectBinder {
         new GroupKeys(
             context,
             hasSeveralSets,
-            column -> column.column() < firstComputedId || outputJoins.producesColumn(column));
+            column ->
+                column.column() < firstComputedId
+                    || outputJoins.producesColumn(column)
+                    || keyElements.contains(column));
   }
 
   BoundQuery bindSelect(List<OrderItem> orderItems) {
+    subqueryKeys =
+        SubqueryKeys.bindUses(
+            select,
+            orderItems,
+            input,
+            createBinder("GROUP BY").allowJoins(outputJoins).allowSets(calls));
+    targetBinder.shareValues(subqueryKeys);
     select.items().forEach(this::bindItem);
     Plan plan = input.plan();
     if (select.where() != null) {
@@ -167,6 +184,19 @@ final class SelectBinder {
       return;
     }
     List<Relation.NamedColumn> columns = input.expandStar(star.qualifier());
+    if (columns.isEmpty() && star.qualifier() != null) {
+      for (Relation outer : enclosing.outerRelations()) {
+        List<Relation.NamedColumn> outerColumns = outer.expandStar(star.qualifier());
+        if (!outerColumns.isEmpty()) {
+          context.recordReads(outerColumns, true);
+          outerColumns.forEach(column ->
+              bindItem(
+                  new QueryBody.SelectItem(
+                      new Node.ColumnName(star.qualifier(), column.name()), null)));
+          return;
+        }
+      }
+    }
     if (columns.isEmpty()) {
       throw star.qualifier() != null
           ? Relation.createMissingTableError(star.qualifier())
@@ -319,13 +349,7 @@ final class SelectBinder {
           new Plan.Window(
               plan, PlanExpressions.mapInputs(window.getKey(), adapter), window.getValue());
     }
-    if (!calls.sets.isEmpty()) {
-      plan =
-          new Plan.Unnest(
-              plan,
-              PlanExpressions.mapExpressions(List.copyOf(calls.sets.keySet()), adapter),
-              List.copyOf(calls.sets.values()));
-    }
+    plan = addUnnest(plan, calls.sets, adapter);
     for (int index = 0; index < targets.size(); index++) {
       ColumnReference key = groupKeys.findColumn(index);
       targets.set(index, key != null ? key : adapter.apply(targets.get(index)));
@@ -366,13 +390,31 @@ final class SelectBinder {
       }
       groupings.put(result, keyIndexes);
     });
-    var aggregate =
-        new Plan.Aggregate(
-            calls.sortAggregateInput(filtered, context.plans),
-            new ScanOutput.Groups(groupKeys.listValues(), List.copyOf(calls.aggregates.keySet())),
-            PlanExpressions.concatenate(
-                groupKeys.listColumns(), List.copyOf(calls.aggregates.values())));
+    Plan.Aggregate aggregate =
+        calls.createAggregate(
+            expandKeySets(filtered),
+            groupKeys.listValues(),
+            groupKeys.listColumns(),
+            context.plans);
     return new GroupingSets(context, sets).planAggregate(aggregate, groupings);
+  }
+
+  /** As in PostgreSQL, the set-returning functions of the keys run before the grouping. */
+  private Plan expandKeySets(Plan input) {
+    Map<Expression, ColumnReference> keySets = Maps.filterValues(calls.sets, keyElements::contains);
+    Plan plan = addUnnest(input, keySets, UnaryOperator.identity());
+    keySets.clear();
+    return plan;
+  }
+
+  private static Plan addUnnest(
+      Plan input, Map<Expression, ColumnReference> sets, UnaryOperator<Expression> adapter) {
+    return sets.isEmpty()
+        ? input
+        : new Plan.Unnest(
+            input,
+            PlanExpressions.mapExpressions(List.copyOf(sets.keySet()), adapter),
+            List.copyOf(sets.values()));
   }
 
   /** Fills {@link #groupKeys}, and returns the indexes of each set's keys. */
@@ -424,11 +466,9 @@ final class SelectBinder {
     int index = findGroupOutput(node);
     recordOutputReference(node, index);
     if (index < 0) {
-      Expression key =
-          createBinder("GROUP BY")
-              .markOrigins(hasSeveralSets)
-              .shareSubqueries(sharedSubqueries)
-              .bindValue(node);
+      ExpressionBinder binder =
+          createBinder("GROUP BY").markOrigins(hasSeveralSets).shareSubqueries(sharedSubqueries);
+      Expression key = binder.allowSets(calls).shareValues(subqueryKeys).bindValue(node);
       Integer volatileIndex = volatileOutputs.isEmpty() ? null : volatileOutputs.get(node);
       index = volatileIndex != null ? volatileIndex : groupKeys.findTarget(key, keyTargets);
       if (index < 0) {
@@ -436,13 +476,28 @@ final class SelectBinder {
         keyTargets.add(key);
       }
     }
-    if (PlanExpressions.collectColumnIds(List.of(keyTargets.get(index))).length()
-        > firstComputedId) {
-      throw new SqlException(
-          SqlState.GROUPING_ERROR,
-          "aggregate, window and set-returning functions are not allowed in GROUP BY");
-    }
+    checkKeyColumns(keyTargets.get(index));
     return index;
+  }
+
+  /** Throws unless {@code key} is computed from the columns of FROM, and notes its set elements. */
+  private void checkKeyColumns(Expression key) {
+    for (ColumnReference column : Expressions.collectColumns(key)) {
+      if (column.column() < firstComputedId || outputJoins.producesColumn(column)) {
+        continue;
+      }
+      Set<Expression> arrays = Maps.filterValues(calls.sets, column::equals).keySet();
+      if (arrays.isEmpty()) {
+        throw new SqlException(
+            SqlState.GROUPING_ERROR, "aggregate and window functions are not allowed in GROUP BY");
+      }
+      if (hasSeveralSets) {
+        throw SqlErrors.createUnsupportedError(
+            "a set-returning function as a key of grouping sets");
+      }
+      keyElements.add(column);
+      arrays.forEach(this::checkKeyColumns);
+    }
   }
 
   private Expression replaceGroupKeys(Expression expression) {

@@ -9,9 +9,12 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.optimizer.RowEstimates;
+import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.sql.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Correlation}. The result of an uncorrelated one becomes a constant; see {@link SubqueryResults}.
  */
 final class SubqueryBinder {
+  /** Above this estimate, the values of an IN may not fit in memory. Fewer prune, as a list. */
+  private static final double MAX_LIST_VALUES = 500_000;
+
   private final ExpressionBinder outer;
   private final BindContext context;
   private final Node.Subquery subquery;
@@ -28,6 +34,8 @@ final class SubqueryBinder {
   private final List<DataType> types;
   private final List<StringType> stringTypes;
   private final boolean definesCommonTables;
+  private final Plan checkedPlan;
+  private final PlanContext checkedPlans;
 
   /** Checks {@code subquery} without running it. */
   SubqueryBinder(ExpressionBinder outer, Node.Subquery subquery) {
@@ -36,7 +44,12 @@ final class SubqueryBinder {
     context = outer.context;
     correlation = new Correlation(context, outer::findColumn);
     int commonTableCount = context.getCommonTableCount();
-    BoundQuery checked = correlation.checkQuery(this::bindQuery);
+    Map.Entry<BoundQuery, PlanContext> binding =
+        correlation.checkQuery(
+            (pass, resolver) -> Map.entry(bindQuery(pass, resolver), pass.plans));
+    BoundQuery checked = binding.getKey();
+    checkedPlan = checked.plan();
+    checkedPlans = binding.getValue();
     definesCommonTables = context.getCommonTableCount() > commonTableCount;
     types = Vectors.getTypes(checked.plan().outputs());
     stringTypes = checked.stringTypes();
@@ -50,9 +63,25 @@ final class SubqueryBinder {
     return correlation.isCorrelated();
   }
 
-  /** A CTE may read outer columns when it runs, which no plan shows. */
+  /**
+   * A CTE may read outer columns when it runs, which no plan shows. Joins precede the aggregates of
+   * the outer query.
+   */
   boolean mayBecomeJoin() {
-    return !(isCorrelated() && definesCommonTables);
+    return !(isCorrelated() && definesCommonTables)
+        && correlation.getOuterColumns().keySet().stream()
+            .allMatch(Node.ColumnName.class::isInstance);
+  }
+
+  /** Binds {@code left IN (subquery)} as a join; returns null if its values should be a list. */
+  @Nullable Expression bindLargeMembership(Node left, SubqueryJoins joins) {
+    return types.size() == 1
+            && !isCorrelated()
+            && new RowEstimates(checkedPlans)
+                    .estimateGroups(checkedPlan, List.copyOf(checkedPlan.outputs()))
+                > MAX_LIST_VALUES
+        ? new SubqueryJoin(outer, subquery, joins).bindMembership(left, outer::readsInputOnly)
+        : null;
   }
 
   Expression bindSubquery() {
@@ -66,6 +95,7 @@ final class SubqueryBinder {
     if (joins != null
         && isCorrelated()
         && mayBecomeJoin()
+        && outer.canJoinFor(correlation.getOuterColumns().keySet())
         && (subquery.kind() == Node.SubqueryKind.EXISTS
             || subquery.kind() == Node.SubqueryKind.SCALAR)) {
       Expression value = new SubqueryJoin(outer, subquery, joins).bindValue();
@@ -121,7 +151,10 @@ final class SubqueryBinder {
         correlation.defineResults(
             subquery,
             (pass, resolver) -> bindPlan(pass, resolver, columnTypes),
-            rows -> new RowSet(rows, context.environment.getMemory()));
+            rows -> {
+              correlation.addCharge(RowSet.estimateBytes(rows));
+              return new RowSet(rows);
+            });
     int outerCount = correlation.getOuterColumns().size();
     List<Expression> conjuncts = new ArrayList<>();
     if (correlation.isResultKnown()) {

@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.core.expression.AggregateCall;
-import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
-import dev.skipline.core.expression.Expression.Parameter;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.DataType;
@@ -22,10 +20,8 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.optimizer.RowEstimates;
 import dev.skipline.sql.Node;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,18 +32,10 @@ final class SubqueryJoin {
   /** Below this estimate, the values of a NOT IN are a list. */
   private static final double MIN_ANTI_JOIN_ROWS = 100_000;
 
-  private static final Set<AggregateFunction> COUNTS =
-      Set.of(
-          AggregateFunction.COUNT,
-          AggregateFunction.APPROX_COUNT_DISTINCT,
-          AggregateFunction.REGR_COUNT);
-
   private final ExpressionBinder outer;
   private final BindContext context;
   private final Node.Subquery subquery;
   private final SubqueryJoins joins;
-  private final Map<Expression, Expression> valuesByPlaceholder = new HashMap<>();
-  private final Map<Expression, Expression> placeholdersByValue = new HashMap<>();
   private final Decorrelation decorrelation;
 
   /** The subquery below its select list, and that list. */
@@ -58,24 +46,24 @@ final class SubqueryJoin {
     this.subquery = subquery;
     this.joins = joins;
     context = outer.context;
-    decorrelation = new Decorrelation(context.plans, valuesByPlaceholder.keySet());
+    decorrelation = new Decorrelation(context, false);
   }
 
   private @Nullable Body bindBody() {
     int volatileCount = context.getVolatileCount();
     int commonTableCount = context.getCommonTableCount();
+    EnclosingScope scope =
+        outer.createSubqueryScope(decorrelation.hideOuterValues(outer::findColumn));
     BoundQuery bound =
-        new QueryBinder(context)
-            .bindQuery(
-                subquery.query(),
-                outer.createSubqueryScope(name -> {
-                  Expression column = outer.findColumn(name);
-                  return column == null ? null : hideOuterValue(column);
-                }));
+        context.tryBindWithoutConstants(
+            () -> new QueryBinder(context).bindQuery(subquery.query(), scope));
+    if (bound == null) {
+      return null;
+    }
     Plan plan = bound.plan();
     // Only an executing pass sees into the CTEs that it inlines.
     if (context.getVolatileCount() > volatileCount
-        || (context.getCommonTableCount() > commonTableCount && !valuesByPlaceholder.isEmpty())) {
+        || (context.getCommonTableCount() > commonTableCount && decorrelation.hasOuterValues())) {
       return null;
     }
     if (subquery.kind() == Node.SubqueryKind.EXISTS
@@ -89,26 +77,11 @@ final class SubqueryJoin {
         : new Body(plan, List.copyOf(plan.outputs()), bound.stringTypes());
   }
 
-  private Expression hideOuterValue(Expression value) {
-    return value instanceof Constant
-        ? value
-        : placeholdersByValue.computeIfAbsent(
-            value,
-            _ -> {
-              Expression placeholder = context.createPlaceholder(value.type());
-              valuesByPlaceholder.put(placeholder, value);
-              return placeholder;
-            });
-  }
-
-  private Expression restoreOuterValues(Expression expression) {
-    return Expressions.rewrite(
-        expression, node -> node instanceof Parameter ? valuesByPlaceholder.get(node) : null);
-  }
-
   private void addJoin(JoinKind kind, Plan rows) {
     joins.addJoin(
-        kind, rows, mapExpressions(decorrelation.getConditions(), this::restoreOuterValues));
+        kind,
+        rows,
+        mapExpressions(decorrelation.getConditions(), decorrelation::restoreOuterValues));
   }
 
   private boolean canEvaluateForAllKeys(Plan rows) {
@@ -169,20 +142,10 @@ final class SubqueryJoin {
                 || operand.type().elementType() != null)) {
       return false;
     }
-    boolean isCorrelated = !valuesByPlaceholder.isEmpty();
+    boolean isCorrelated = decorrelation.hasOuterValues();
     List<Expression> tests = new ArrayList<>();
     for (int index = 0; index < operands.size(); index++) {
-      StringType leftType = context.strings.getType(fields.get(index));
-      StringType rightType = body.stringTypes.get(index);
-      operands.set(
-          index,
-          context.strings.convertLeftOperand(operator, operands.get(index), leftType, rightType));
-      Expression right =
-          context.strings.convertComparand(
-              body.values.get(index), rightType, StringOperands.getLeftType(operator, leftType));
-      tests.add(
-          context.factory.coerceToBoolean(
-              context.createCall(operator, List.of(hideOuterValue(operands.get(index)), right))));
+      tests.add(compareValues(operator, fields.get(index), operands.get(index), body, index));
     }
     Expression test = Expressions.combineConjuncts(tests);
     if (keepsMatches && !all) {
@@ -209,27 +172,95 @@ final class SubqueryJoin {
    * NOT IN rejects every row if the subquery has a NULL, and a NULL operand unless it has no row.
    */
   private void excludeNulls(Expression operand) {
-    Body body = requireNonNull(bindBody());
-    List<ColumnReference> counts =
-        List.of(
-            context.plans.allocateColumn(DataType.BIGINT),
-            context.plans.allocateColumn(DataType.BIGINT));
-    var groups =
-        new ScanOutput.Groups(
-            List.of(),
-            List.of(
-                AggregateCall.COUNT_ROWS,
-                context.factory.createAggregate("count", body.values, false, Expression.TRUE)));
+    Plan.Aggregate aggregate = countValues();
+    List<ColumnReference> counts = aggregate.outputs();
     ExpressionFactory factory = context.factory;
     joins.addJoin(
         JoinKind.INNER,
-        new Plan.Aggregate(body.rows, groups, counts),
+        aggregate,
         List.of(
             factory.createCall("=", counts.getFirst(), counts.getLast()),
             factory.createCall(
                 "or",
                 factory.createCall("=", counts.getFirst(), new Constant(0L, DataType.BIGINT)),
                 testNotNull(operand))));
+  }
+
+  /** Returns the counts of the rows and of the non-null values of an uncorrelated subquery. */
+  private Plan.Aggregate countValues() {
+    Body body = requireNonNull(bindBody());
+    List<AggregateCall> calls =
+        List.of(
+            AggregateCall.COUNT_ROWS,
+            context.factory.createAggregate("count", body.values, false, Expression.TRUE));
+    return new Plan.Aggregate(
+        body.rows,
+        new ScanOutput.Groups(List.of(), calls),
+        calls.stream().map(call -> context.plans.allocateColumn(call.type())).toList());
+  }
+
+  /**
+   * Binds {@code left IN (subquery)} in any position, as a left join with the distinct values of an
+   * uncorrelated subquery.
+   *
+   * @param isInput whether an operand reads only the columns that the joins have
+   */
+  @Nullable Expression bindMembership(Node left, Predicate<Expression> isInput) {
+    int unrepeatableCount = context.getUnrepeatableCount();
+    Body body = bindBody();
+    if (body == null
+        || context.getUnrepeatableCount() > unrepeatableCount
+        || decorrelation.hasOuterValues()
+        || body.values.stream().anyMatch(Decorrelation::canFail)
+        || !canEvaluateForAllKeys(body.rows)) {
+      return null;
+    }
+    Expression operand = outer.bindExpression(left);
+    if (operand instanceof Constant
+        || operand.type().elementType() != null
+        || !RollupBinder.dependsOnRowAlone(operand)
+        || !isInput.test(operand)) {
+      return null;
+    }
+    decorrelation.getConditions().add(compareValues("=", left, operand, body, 0));
+    Plan keys = decorrelation.canJoin() ? selectKeys(body.rows) : null;
+    if (keys == null) {
+      return null;
+    }
+    addJoin(JoinKind.LEFT, keys);
+    Plan.Aggregate aggregate = countValues();
+    joins.addJoin(JoinKind.INNER, aggregate, List.of());
+    ExpressionFactory factory = context.factory;
+    Expression rowCount = aggregate.outputs().getFirst();
+    return factory.createCall(
+        "case",
+        testNotNull(keys.outputs().getFirst()),
+        Expression.TRUE,
+        factory.createCall("=", rowCount, new Constant(0L, DataType.BIGINT)),
+        Expression.FALSE,
+        factory.createCall(
+            "and",
+            testNotNull(operand),
+            factory.createCall("=", rowCount, aggregate.outputs().getLast())),
+        Expression.FALSE,
+        new Constant(null, DataType.BOOLEAN));
+  }
+
+  /** Compares {@code operand}, the value of {@code left}, with a column of the subquery. */
+  private Expression compareValues(
+      String operator, Node left, Expression operand, Body body, int columnIndex) {
+    StringType leftType = context.strings.getType(left);
+    StringType rightType = body.stringTypes.get(columnIndex);
+    return context.factory.coerceToBoolean(
+        context.createCall(
+            operator,
+            List.of(
+                decorrelation.hideOuterValue(
+                    context.strings.convertLeftOperand(operator, operand, leftType, rightType)),
+                context.strings.convertComparand(
+                    body.values.get(columnIndex),
+                    rightType,
+                    StringOperands.getLeftType(operator, leftType)))));
   }
 
   private Expression testNotNull(Expression value) {
@@ -255,18 +286,7 @@ final class SubqueryJoin {
     if (groups == null || !decorrelation.canJoin()) {
       return null;
     }
-    // Without a matching row, a count is 0 and any other aggregate is NULL.
-    return joinValue(
-        groups,
-        Expressions.rewrite(
-            value,
-            node -> {
-              int index = node instanceof ColumnReference ? aggregate.outputs().indexOf(node) : -1;
-              return index >= 0
-                      && COUNTS.contains(aggregate.groups().aggregates().get(index).function())
-                  ? context.factory.createCall("coalesce", node, new Constant(0L, node.type()))
-                  : null;
-            }));
+    return joinValue(groups, decorrelation.replaceMissingCounts(value, aggregate));
   }
 
   /** Counts the rows per key, so that the query fails only if it reads a key with several. */
@@ -314,6 +334,6 @@ final class SubqueryJoin {
 
   private Expression joinValue(Plan groups, Expression value) {
     addJoin(JoinKind.LEFT, groups);
-    return restoreOuterValues(value);
+    return decorrelation.restoreOuterValues(value);
   }
 }

@@ -99,7 +99,7 @@ final class SubqueryJoins {
         || Expressions.collectColumns(conjunct).stream().anyMatch(this::producesColumn);
   }
 
-  private static void collectConjuncts(Node predicate, List<Node> conjuncts, int depth) {
+  static void collectConjuncts(Node predicate, List<Node> conjuncts, int depth) {
     if (predicate instanceof Node.Operation(String name, List<Node> operands)
         && name.equals("and")
         && depth < SqlLimits.MAX_DEPTH) {

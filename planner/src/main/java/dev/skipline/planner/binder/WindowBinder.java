@@ -75,7 +75,7 @@ final class WindowBinder {
     return new WindowCall(
         kind == null ? WindowCall.Kind.AGGREGATE : kind,
         kind == null ? List.of() : bindArguments(call, kind),
-        kind == null ? AggregateBinder.bindAggregate(call, binder, null) : null,
+        kind == null ? AggregateBinder.bindAggregate(call, binder) : null,
         window.partition().stream().map(binder::bindValue).toList(),
         orderKeys,
         order,

@@ -15,13 +15,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns {@code a IS NOT DISTINCT FROM b} in a join into two equalities, which can be hash keys:
  * that of the values with a constant for NULL, and that of the tests for NULL.
  */
-final class NullSafeKeys {
+public final class NullSafeKeys {
   private NullSafeKeys() {}
 
   /** Returns {@code join} as it is if it has an equality already. */
@@ -34,20 +35,32 @@ final class NullSafeKeys {
     BitSet rightIds = PlanExpressions.collectColumnIds(join.right().outputs());
     List<Expression> conditions = new ArrayList<>();
     for (Expression condition : join.conditions()) {
-      List<Expression> operands = findOperands(condition);
-      if (operands != null
-          && operands.stream().allMatch(NullSafeKeys::isKeyOperand)
-          && haveEqualDefaults(operands.getFirst().type(), operands.getLast().type())
-          && JoinComparison.match(createEquality(operands), leftIds, rightIds) != null) {
-        conditions.add(
-            createEquality(PlanExpressions.mapExpressions(operands, NullSafeKeys::replaceNull)));
-        conditions.add(
-            createEquality(PlanExpressions.mapExpressions(operands, NullSafeKeys::createNullTest)));
-      } else {
-        conditions.add(condition);
-      }
+      conditions.addAll(
+          splitCondition(
+              condition,
+              equality ->
+                  equality.arguments().stream()
+                          .noneMatch(operand -> Expressions.collectColumns(operand).isEmpty())
+                      && JoinComparison.match(equality, leftIds, rightIds) != null));
     }
     return new Plan.Join(join.kind(), join.left(), join.right(), conditions);
+  }
+
+  /**
+   * Returns the two equalities of {@code condition}, or else {@code condition} alone.
+   *
+   * @param isKey tests the plain equality of its operands
+   */
+  public static List<Expression> splitCondition(Expression condition, Predicate<Call> isKey) {
+    List<Expression> operands = findOperands(condition);
+    return operands != null
+            && operands.stream().allMatch(NullSafeKeys::isKeyOperand)
+            && haveEqualDefaults(operands.getFirst().type(), operands.getLast().type())
+            && isKey.test(createEquality(operands))
+        ? List.of(
+            createEquality(PlanExpressions.mapExpressions(operands, NullSafeKeys::replaceNull)),
+            createEquality(PlanExpressions.mapExpressions(operands, NullSafeKeys::createNullTest)))
+        : List.of(condition);
   }
 
   /** Also matches {@code a = b OR (a IS NULL AND b IS NULL)}, which is true for the same rows. */
@@ -75,9 +88,7 @@ final class NullSafeKeys {
   }
 
   private static boolean isKeyOperand(Expression operand) {
-    return !Expressions.collectColumns(operand).isEmpty()
-        && !FunctionProperties.canFail(operand)
-        && findDefault(operand.type()) != null;
+    return !FunctionProperties.canFail(operand) && findDefault(operand.type()) != null;
   }
 
   private static boolean haveEqualDefaults(DataType first, DataType second) {
@@ -104,7 +115,7 @@ final class NullSafeKeys {
     return new Call("is_null", List.of(operand), DataType.BOOLEAN);
   }
 
-  private static Expression createEquality(List<Expression> operands) {
+  private static Call createEquality(List<Expression> operands) {
     return new Call("=", operands, DataType.BOOLEAN);
   }
 }

@@ -1,0 +1,53 @@
+package dev.skipline.integration.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.integration.TestCluster;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Subqueries and lateral items that exceed the memory or the timeout unless they stream or join.
+ */
+class LargeSubqueryTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          generate_series(1, 2000000) n, unnest(ARRAY[n, -n]) m | 4000000
+          generate_series(1, 2000000) n LEFT JOIN generate_series(1, n % 3) m ON true | 2666667
+          generate_series(1, 2000000) n, LATERAL (SELECT n * 2 AS m) l WHERE m > 2 | 1999999
+          generate_series(0, 1999999) n, LATERAL (SELECT id FROM numbers WHERE bucket = n ORDER BY id LIMIT 2) l | 20
+          generate_series(0, 1999999) n, LATERAL (SELECT count(*) AS c FROM numbers WHERE bucket = n) l WHERE c = 0 | 1999990
+          generate_series(1, 400000) a WHERE EXISTS (SELECT FROM generate_series(-400000, 1) b WHERE b IS NOT DISTINCT FROM a) | 1
+          """)
+  void runsNoQueryPerOuterRow(String rows, String expectedCount) throws Exception {
+    try (Connection connection = SharedCluster.getCluster().connect()) {
+      TestCluster.executeSql(connection, "SET statement_timeout = '60s'");
+      assertThat(TestCluster.queryRows(connection, "SELECT count(*) FROM " + rows))
+          .containsExactly(expectedCount);
+    }
+  }
+
+  @Test
+  void testsMembershipInMillionsOfValues() throws Exception {
+    try (Connection connection = SharedCluster.getCluster().connect()) {
+      TestCluster.executeSql(
+          connection, "CREATE TEMP TABLE many AS SELECT generate_series(5, 5000000) AS id");
+      String test = "bucket IN (TABLE many)";
+      assertThat(
+              TestCluster.queryRows(
+                  connection,
+                  "SELECT count(DISTINCT bucket) FROM numbers WHERE bucket = 0 OR " + test))
+          .containsExactly("6");
+      assertThat(
+              TestCluster.queryRows(
+                  connection,
+                  "SELECT %s, min(bucket) FROM numbers GROUP BY %1$s ORDER BY 1".formatted(test)))
+          .containsExactly("f|0", "t|5");
+    }
+  }
+}
