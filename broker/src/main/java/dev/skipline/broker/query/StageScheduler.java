@@ -43,10 +43,16 @@ import org.jspecify.annotations.Nullable;
 final class StageScheduler {
   private static final int MAX_RECORDED_SUBQUERIES = 20;
 
-  /** A stage may take this fraction of the statement's memory. */
-  private static final int STAGE_MEMORY_DIVISOR = 4;
+  /**
+   * The stages of a plan may take this fraction of the statement's memory. A join table needs five
+   * times its size: the rows, a copy in key order, and a buffer that grows as it is encoded.
+   */
+  private static final int STAGE_MEMORY_DIVISOR = 6;
 
-  /** The same while a lookup table is built, which then frees most of it. */
+  /** A stage may take this fraction, whatever the earlier ones hold. */
+  private static final int SMALL_STAGE_MEMORY_DIVISOR = 64;
+
+  /** The fraction for building a lookup table, which then frees most of it. */
   private static final int LOOKUP_MEMORY_DIVISOR = 2;
 
   private static final int MAX_HISTOGRAM_ROWS = 1 << 15;
@@ -150,7 +156,8 @@ final class StageScheduler {
         continue;
       }
       MemoryBudget stageMemory = new MemoryBudget("stage", Long.MAX_VALUE, memory);
-      Batch rows = readStage(stage, context, stageMemory);
+      long heldBytes = budgetsByStage.values().stream().mapToLong(MemoryBudget::getReservedBytes).sum();
+      Batch rows = readStage(stage, context, heldBytes, stageMemory);
       // Only EXPLAIN needs a stage's plan, which holds the rows of the stages before it.
       int stageId = context.addStage(mode == Mode.EXECUTE ? Plan.Values.SINGLE_ROW : stage.plan());
       budgetsByStage.put(stageId, stageMemory);
@@ -188,9 +195,11 @@ final class StageScheduler {
         });
   }
 
-  /** Returns null if the stage has too many rows. */
+  /** Returns null if the stage has too many rows beside the {@code heldBytes} of earlier ones. */
   private @Nullable Batch readStage(
-      StagedPlan.Stage stage, PlanContext context, MemoryBudget memory) {
+      StagedPlan.Stage stage, PlanContext context, long heldBytes, MemoryBudget memory) {
+    long limitBytes = query.getMemory().getLimitBytes();
+    long maxBytes = Math.max(limitBytes / STAGE_MEMORY_DIVISOR - heldBytes, limitBytes / SMALL_STAGE_MEMORY_DIVISOR);
     Supplier<@Nullable Batch> reader =
         () ->
             tryCollectRows(
@@ -198,7 +207,7 @@ final class StageScheduler {
                 Math.min(stage.maxRowCount(), exchangePolicy.maxBroadcastRows()),
                 Math.min(
                     SpillPolicy.MAX_OPERATOR_BYTES,
-                    query.getMemory().getLimitBytes() / STAGE_MEMORY_DIVISOR),
+                    maxBytes),
                 memory);
     return stage.plan() instanceof Plan.RemoteScan scan
         ? snapshot.readJoinInput(TableQuery.of(context.getTable(scan.table()), scan), query, reader)

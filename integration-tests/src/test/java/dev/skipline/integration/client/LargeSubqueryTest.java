@@ -33,6 +33,24 @@ class LargeSubqueryTest {
   }
 
   @Test
+  void joinsTablesOfAQuarterOfTheMemory() throws Exception {
+    try (Connection connection = SharedCluster.getCluster().connect()) {
+      TestCluster.executeSql(
+          connection, "CREATE TEMP TABLE wide AS SELECT id, repeat(md5(label), 32) AS note FROM numbers WHERE id < 62000");
+      assertThat(TestCluster.queryRows(connection,
+                  "SELECT count(*) FROM numbers n JOIN wide w ON w.id = n.id AND w.note < n.label"))
+          .containsExactly("62000");
+      assertThat(TestCluster.queryRows(connection,
+                  """
+                  SELECT count(*) FROM numbers n
+                  JOIN wide v ON v.id = n.id AND v.id < 38000 AND v.note < n.label
+                  JOIN wide w ON w.id = n.id / 2 + 24000 AND w.id >= 24000 AND w.note < n.label
+                  """))
+          .containsExactly("38000");
+    }
+  }
+
+  @Test
   void testsMembershipInMillionsOfValues() throws Exception {
     try (Connection connection = SharedCluster.getCluster().connect()) {
       TestCluster.executeSql(

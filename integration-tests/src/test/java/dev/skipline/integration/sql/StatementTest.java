@@ -106,7 +106,7 @@ class StatementTest extends SqlTestBase {
         "TABLE r ORDER BY n FETCH FIRST ROW WITH TIES",
         "WITH RECURSIVE v AS (TABLE w), w AS (TABLE r) TABLE v",
         "SELECT * FROM r JOIN LATERAL (SELECT n) s USING (n)",
-        "SELECT (SELECT max(r.n)) FROM r",
+        "SELECT (SELECT max(r.n + (SELECT 1))) FROM r",
         "COPY r TO 'rows.csv'",
         "COPY r FROM STDIN WHERE n > 0",
         "COPY r TO STDOUT (FORMAT binary, HEADER)",

@@ -218,7 +218,7 @@ final class SubqueryJoin {
     Expression operand = outer.bindExpression(left);
     if (operand instanceof Constant
         || operand.type().elementType() != null
-        || !RollupBinder.dependsOnRowAlone(operand)
+        || !RollupBinder.dependsOnRowAlone(operand) || Decorrelation.canFail(operand)
         || !isInput.test(operand)) {
       return null;
     }
