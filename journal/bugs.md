@@ -138,7 +138,6 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N42 | fixed | ScanOutcomeDifferentialTest | none | a hash entry per group and value |
 | N50, N51 | fixed | OperandTypeTest (seen failing) | pass | a view whose comparison binds differently is not used until it is created again |
 | N52 | fixed | OperandTypeTest | none | `numeric` states are stored as text |
-| N53 | open after a failed attempt | OperandTypeTest (expected failure) | defect |  |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
 | N70 | fixed | ConnectivityMonitorTest | pass | a ping per node and second |
 | N71 | fixed for refused loads and rewrites; other changes not attempted | MarkerReserveTest (one expected failure) | pass |  |
@@ -207,10 +206,8 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | K21 | fixed | FrameWriterTest (seen failing) | pass | |
 | K22 | fixed for a local reproduction; not repeated at scale | StageAdmissionTest (seen failing) | none | |
 | K34 | fixed | DriverTest.restoresDumpWithRows, ClusterLayoutTest, DistributionTest | | |
-| K23, K31 | open | RefusedStatementTest (expected failures) | defect | |
 | K24 | fixed | ThreadPriorityTest | none | |
 | K33 | fixed | ConsoleTest; the colors, the column order and the gaps of lines have no assertion | | |
-| K30 | open; null-safe joins of K30 are fixed | none | | |
 | K32 | fixed | SwitchLayoutTest (seen failing) | 5 pass | |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
@@ -303,3 +300,7 @@ These later rows replace earlier ones of the same ID.
 | K31 (cursors) | [fixed](bugs/K31-refused-statements.md) | SessionSemanticsTest.statementTimeoutAppliesToEachFetch | passes | none |
 | V32 | [fixed](bugs/V32-rewrites-depend-on-one-node.md) | `LoadFailoverTest`, `KnownFaultTest.temporaryTableIsIndexedAfterDrainOfDeadNode` | all three pass | pings during the slow calls of a rewrite |
 | N470 | [fixed](bugs/N470-large-group-fills-broker.md) | GroupingUnderFaultsTest (seen failing) | the tester's passes | |
+| K23, K30 | [fixed](bugs/K23-K30-queries-per-outer-row.md), except a large IN where no join can precede it | LargeSubqueryTest, SqlFeatureDifferentialTest | pass | stages take a sixth of a statement's memory |
+| K31 | [fixed](bugs/K31-refused-statements.md) | SqlFeatureDifferentialTest | 7 pass | none |
+| N53 | [fixed](bugs/N53-several-aggregate-orders.md) | grouping-sets.sql, DriverTest | none | one copy of the input per order |
+| B3 (joins) | [fixed in WHERE and HAVING](bugs/B3-lost-guards.md); open in ON and after the first row | ConjunctOrderTest, SessionSemanticsTest | none | a failing query may run again |

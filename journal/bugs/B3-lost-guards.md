@@ -14,11 +14,15 @@ failed with 22012 for rows that the first conjunct excludes.
 - **Test.** `ConjunctOrderTest`. Two of its inputs failed during the work, and the case script failed before it. PostgreSQL
   raises these errors, so the test is not differential.
 - **Cost.** A query with a real value error can run up to three times, and the repetition holds its result on the broker.
-- **Open.** Guards over a join or a `FROM` subquery (two tests of that class are expected to fail), and an
-  error after the first row. Keeping such conjuncts above the join would stop `date_trunc` and arithmetic from pruning; that was not built.
 
-**Also open, not attempted.** A tester showed that a correlated `EXISTS` does not guard a later `IN (SELECT ...)` operand, or a
-`HAVING` conjunct on a group key. The expected failure is `SessionSemanticsTest.subqueryGuardPrecedesCastInHaving`.
+## Joins, `FROM` subqueries and correlated `EXISTS`
 
-**Failed attempt for correlated `EXISTS`.** 6c016a1 kept it before later conditions in `HAVING` and subqueries. It was undone after a
-model, as a tester, saw `HAVING EXISTS` time out on 100,000 groups. That was not compared with the earlier build.
+- **Fix.** The repetition now also applies over joins, groupings and windows. It holds back only a conjunct that divides by a column or parses text, and
+  reads one input of the join. All others still prune and serve as keys, which avoids the quadratic time of the earlier attempt. The operand of a later
+  `IN (SELECT ...)` and a `HAVING` conjunct after a subquery are repeated in order too.
+- **Failed attempt.** 6c016a1 always kept a correlated `EXISTS` before later conditions, and was undone after a model, as a tester, saw `HAVING EXISTS`
+  time out on 100,000 groups. Now only a repetition does that.
+- **Test.** `ConjunctOrderTest` and `SessionSemanticsTest.subqueryGuardPrecedesCastInHaving`. Three of their inputs were expected failures.
+- **Cost.** A query with such a conjunct has a fallback in its plan, so `INSERT … SELECT` passes its rows through the broker. That was not measured.
+- **Open.** A guard in `ON` (`ConjunctOrderTest.joinConditionGuardsDivision`), a failing conjunct that reads several inputs and may be the key, and an
+  error after the first row. A barrier above one join would keep `WHERE` from pruning; that was not built.

@@ -9,3 +9,19 @@ A group's `max_statement_timeout` still covers the whole life of the cursor, sin
 storage nodes carry only that deadline. A request that was sent before it keeps the first one.
 
 **Test.** `SessionSemanticsTest.statementTimeoutAppliesToEachFetch`. The case `cursor-idle-time-counts-toward-timeout-a` failed before.
+
+## Forms that the binder refused
+
+| Form | Cause | Fix |
+|---|---|---|
+| An outer query's aggregate in a subquery | Only column names were resolved in outer queries. | The call is resolved like an outer column, by the innermost query whose columns it reads. |
+| `outer.*` in a subquery | A star was expanded only in its own `FROM`. | It expands to outer columns. |
+| An outer column in `LIMIT` | The attempt to bind a join evaluated its placeholder. | That attempt now fails over to a query per value. |
+| A subquery beside an aggregate, which reads only a further outer query | It became a join below the aggregate. | It becomes a join only if it reads its own query's rows. |
+| `unnest` as a grouping key | Set-returning functions ran only after the grouping. | Those of the keys run before it. |
+| `percentile_cont` of intervals | The accumulator interpolates only doubles. | `IntervalPercentiles` interpolates in a sorted `array_agg`, so that no node needs a new function. |
+| `sum`, `avg` and `percentile_cont` of `time` | The implicit cast to `interval` was missing. | Added. |
+
+**Tests.** Queries in `subqueries.sql`, `grouping-sets.sql` and `time-and-char.sql` are compared with PostgreSQL. The seven cases failed on the earlier build.
+
+**Still refused with `0A000`,** as the manual says: an outer aggregate that has a subquery or returns `char(n)` values, and a set-returning key among several grouping sets.

@@ -34,6 +34,13 @@ class ConjunctOrderTest {
         "readings r WHERE (SELECT v.id FROM valid v WHERE v.id >= r.id LIMIT 1) IS NOT NULL",
         "readings WHERE id IN (SELECT id FROM valid)",
         "readings WHERE id + random() < 3",
+        "readings r LEFT JOIN valid v ON v.id = r.id WHERE coalesce(v.id, 0) + r.samples > 0",
+        "readings r, valid v WHERE v.id = r.id",
+        "readings r JOIN readings s(n, m) ON n = id WHERE EXISTS (SELECT FROM valid v WHERE v.id = n)",
+        "(SELECT samples, sum(id) OVER (PARTITION BY samples) AS total FROM readings) w WHERE total < 3",
+        "(SELECT samples, sum(id) AS total FROM readings GROUP BY 1) g WHERE total < 3",
+        "readings r WHERE EXISTS (SELECT FROM valid v WHERE v.id = r.id) AND 9 / samples IN (TABLE valid)",
+        "readings r GROUP BY id, samples HAVING EXISTS (SELECT FROM valid v WHERE v.id = r.id)",
         "readings GROUP BY samples HAVING sum(id) < 3"
       })
   void earlierConjunctGuardsDivision(String guardedRows) {
@@ -42,16 +49,8 @@ class ConjunctOrderTest {
 
   @Test
   @ExpectedFailure("B3")
-  void conjunctOfTwoTablesGuardsDivision() {
-    assertDivisionIsGuarded(
-        "readings r LEFT JOIN valid v ON v.id = r.id WHERE coalesce(v.id, 0) + r.samples > 0");
-  }
-
-  @Test
-  @ExpectedFailure("B3")
-  void conjunctOfWindowGuardsDivision() {
-    assertDivisionIsGuarded(
-        "(SELECT samples, sum(id) OVER (PARTITION BY samples) AS total FROM readings) w WHERE total < 3");
+  void joinConditionGuardsDivision() {
+    assertDivisionIsGuarded("readings r JOIN valid v ON v.id = r.id AND v.id + r.samples > 0");
   }
 
   @Test

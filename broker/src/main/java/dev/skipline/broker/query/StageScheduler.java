@@ -156,7 +156,8 @@ final class StageScheduler {
         continue;
       }
       MemoryBudget stageMemory = new MemoryBudget("stage", Long.MAX_VALUE, memory);
-      long heldBytes = budgetsByStage.values().stream().mapToLong(MemoryBudget::getReservedBytes).sum();
+      long heldBytes =
+          budgetsByStage.values().stream().mapToLong(MemoryBudget::getReservedBytes).sum();
       Batch rows = readStage(stage, context, heldBytes, stageMemory);
       // Only EXPLAIN needs a stage's plan, which holds the rows of the stages before it.
       int stageId = context.addStage(mode == Mode.EXECUTE ? Plan.Values.SINGLE_ROW : stage.plan());
@@ -199,15 +200,15 @@ final class StageScheduler {
   private @Nullable Batch readStage(
       StagedPlan.Stage stage, PlanContext context, long heldBytes, MemoryBudget memory) {
     long limitBytes = query.getMemory().getLimitBytes();
-    long maxBytes = Math.max(limitBytes / STAGE_MEMORY_DIVISOR - heldBytes, limitBytes / SMALL_STAGE_MEMORY_DIVISOR);
+    long maxBytes =
+        Math.max(
+            limitBytes / STAGE_MEMORY_DIVISOR - heldBytes, limitBytes / SMALL_STAGE_MEMORY_DIVISOR);
     Supplier<@Nullable Batch> reader =
         () ->
             tryCollectRows(
                 new ExecutablePlan(stage.plan(), context),
                 Math.min(stage.maxRowCount(), exchangePolicy.maxBroadcastRows()),
-                Math.min(
-                    SpillPolicy.MAX_OPERATOR_BYTES,
-                    maxBytes),
+                Math.min(SpillPolicy.MAX_OPERATOR_BYTES, maxBytes),
                 memory);
     return stage.plan() instanceof Plan.RemoteScan scan
         ? snapshot.readJoinInput(TableQuery.of(context.getTable(scan.table()), scan), query, reader)

@@ -1,5 +1,7 @@
 package dev.skipline.integration.client;
 
+import dev.skipline.integration.KnownIssues;
+import dev.skipline.integration.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.integration.TestCluster;
@@ -33,14 +35,30 @@ class LargeSubqueryTest {
   }
 
   @Test
+  @ExpectedFailure("K23")
+  void testsMembershipInMillionsOfValuesAfterGrouping() throws Exception {
+    try (Connection connection = SharedCluster.getCluster().connect()) {
+      KnownIssues.assertNotRefused(
+          connection,
+          "SELECT bucket FROM numbers GROUP BY 1 HAVING count(*) IN (SELECT generate_series(1, 5000000))",
+          "53200");
+    }
+  }
+
+  @Test
   void joinsTablesOfAQuarterOfTheMemory() throws Exception {
     try (Connection connection = SharedCluster.getCluster().connect()) {
       TestCluster.executeSql(
-          connection, "CREATE TEMP TABLE wide AS SELECT id, repeat(md5(label), 32) AS note FROM numbers WHERE id < 62000");
-      assertThat(TestCluster.queryRows(connection,
+          connection,
+          "CREATE TEMP TABLE wide AS SELECT id, repeat(md5(label), 32) AS note FROM numbers WHERE id < 62000");
+      assertThat(
+              TestCluster.queryRows(
+                  connection,
                   "SELECT count(*) FROM numbers n JOIN wide w ON w.id = n.id AND w.note < n.label"))
           .containsExactly("62000");
-      assertThat(TestCluster.queryRows(connection,
+      assertThat(
+              TestCluster.queryRows(
+                  connection,
                   """
                   SELECT count(*) FROM numbers n
                   JOIN wide v ON v.id = n.id AND v.id < 38000 AND v.note < n.label

@@ -2,7 +2,6 @@ package dev.skipline.integration.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -197,7 +196,6 @@ class SessionSemanticsTest {
   }
 
   @Test
-  @ExpectedFailure("B3")
   void subqueryGuardPrecedesCastInHaving() throws Exception {
     cluster.executeSql("CREATE TABLE readings (kind int, value text)");
     cluster.copyCsv("readings", "0,abc\n1,1\n2,7\n");

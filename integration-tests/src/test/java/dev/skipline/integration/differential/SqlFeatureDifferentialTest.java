@@ -221,7 +221,8 @@ class SqlFeatureDifferentialTest extends DifferentialTestBase {
               "SELECT number FROM accounts WHERE number % 2 <> 0")) {
         for (String query :
             List.of(
-                "SELECT id, tower IN (%s) FROM calls", "SELECT id, CASE WHEN tower > 0 THEN 100 / tower IN (%s) END FROM calls",
+                "SELECT id, tower IN (%s) FROM calls",
+                "SELECT id, CASE WHEN tower > 0 THEN 100 / tower IN (%s) END FROM calls",
                 "SELECT id FROM calls WHERE dropped OR tower + 2 NOT IN (%s)",
                 "SELECT kind, count(*) FILTER (WHERE (seconds IN (%s)) IS NULL) FROM calls GROUP BY 1",
                 "SELECT tower IN (%s) AS is_known, count(*) FROM calls GROUP BY is_known ORDER BY 1",

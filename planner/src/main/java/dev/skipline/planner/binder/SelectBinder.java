@@ -13,6 +13,7 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.type.DataType;
+import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
@@ -304,8 +305,9 @@ final class SelectBinder {
     }
   }
 
-  private boolean readsNoAggregate(Expression expression) {
-    return Collections.disjoint(Expressions.collectColumns(expression), calls.aggregates.values());
+  private boolean movesIntoScan(Expression expression) {
+    return !BrokerExpressions.requiresBroker(expression)
+        && Collections.disjoint(Expressions.collectColumns(expression), calls.aggregates.values());
   }
 
   /** Adds grouping, HAVING, windows and set-returning functions, and adapts the targets to them. */
@@ -331,9 +333,9 @@ final class SelectBinder {
       List<Expression> conjuncts = Expressions.splitConjuncts(groupAdapter.apply(having));
       boolean hasGuardedKey =
           conjuncts.stream()
-              .dropWhile(this::readsNoAggregate)
+              .dropWhile(this::movesIntoScan)
               .anyMatch(
-                  conjunct -> readsNoAggregate(conjunct) && FunctionProperties.canFail(conjunct));
+                  conjunct -> movesIntoScan(conjunct) && FunctionProperties.canFail(conjunct));
       plan =
           hasGuardedKey && !context.getSubqueryResults().tryReordering()
               ? SubqueryJoins.selectInOrder(plan, conjuncts, context)

@@ -115,8 +115,11 @@ final class SubqueryJoin {
     return addFilter(decorrelateRows(bindBody()), !isNegated);
   }
 
-  /** Binds the conjunct {@code [NOT] left operator ANY|ALL (subquery)}. */
-  boolean bindQuantifiedFilter(Node.Quantified node, boolean isNegated) {
+  /**
+   * Binds the conjunct {@code [NOT] left operator ANY|ALL (subquery)}. A predecessor may guard
+   * {@code left}.
+   */
+  boolean bindQuantifiedFilter(Node.Quantified node, boolean isNegated, boolean hasPredecessor) {
     boolean isNotIn = node.all() && node.operator().equals("<>");
     String operator = isNotIn ? "=" : node.operator();
     boolean all = node.all() && !isNotIn;
@@ -140,6 +143,11 @@ final class SubqueryJoin {
             operand instanceof Constant
                 || BrokerExpressions.requiresBroker(operand)
                 || operand.type().elementType() != null)) {
+      return false;
+    }
+    if (hasPredecessor
+        && operands.stream().anyMatch(SubqueryJoins::needsGuard)
+        && !context.getSubqueryResults().tryReordering()) {
       return false;
     }
     boolean isCorrelated = decorrelation.hasOuterValues();
@@ -218,7 +226,8 @@ final class SubqueryJoin {
     Expression operand = outer.bindExpression(left);
     if (operand instanceof Constant
         || operand.type().elementType() != null
-        || !RollupBinder.dependsOnRowAlone(operand) || Decorrelation.canFail(operand)
+        || !RollupBinder.dependsOnRowAlone(operand)
+        || Decorrelation.canFail(operand)
         || !isInput.test(operand)) {
       return null;
     }

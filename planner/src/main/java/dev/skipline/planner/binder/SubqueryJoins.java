@@ -4,6 +4,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
@@ -57,9 +58,11 @@ final class SubqueryJoins {
     collectConjuncts(predicate, conjuncts, 0);
     Node rest = predicate;
 
+    Node first = conjuncts.getFirst();
     boolean hasFilterJoin =
         binder.context.executing
-            && conjuncts.removeIf(conjunct -> bindFilter(conjunct, false, binder));
+            && conjuncts.removeIf(
+                conjunct -> bindFilter(conjunct, false, !conjunct.equals(first), binder));
     if (hasFilterJoin) {
       conjuncts.add(new Node.Literal(Expression.TRUE));
       rest = conjuncts.size() == 1 ? conjuncts.getFirst() : new Node.Operation("and", conjuncts);
@@ -67,15 +70,28 @@ final class SubqueryJoins {
     List<Expression> bound = Expressions.splitConjuncts(binder.bindPredicate(rest));
     List<Expression> movable = new ArrayList<>();
     List<Expression> ordered = new ArrayList<>();
+    boolean hasJoin = input.containsJoin();
+    boolean hasGuardedConjunct = false;
     for (Expression conjunct : bound) {
+      boolean hasPredecessor = hasFilterJoin || !movable.isEmpty() || !ordered.isEmpty();
+      // Over a join, any other conjunct may prune, or be the key that prevents quadratic time.
       boolean isGuarded =
-          (hasFilterJoin || !ordered.isEmpty()) && FunctionProperties.canFail(conjunct);
-      (isGuarded || runsAfterScan(conjunct) ? ordered : movable).add(conjunct);
+          hasPredecessor
+              && needsGuard(conjunct) && maySeparateConjuncts(input)
+              && readsOneJoinInput(conjunct, input);
+      if (!hasJoin && runsAfterScan(conjunct)) {
+        ordered.add(conjunct);
+      } else if (isGuarded
+          || (!hasJoin
+              && (hasFilterJoin || !ordered.isEmpty())
+              && FunctionProperties.canFail(conjunct))) {
+        ordered.add(conjunct);
+        hasGuardedConjunct = true;
+      } else {
+        movable.add(conjunct);
+      }
     }
-    // Over a join, a conjunct may be the key, without which the join takes quadratic time.
-    if (ordered.stream().allMatch(this::runsAfterScan)
-        || input.containsJoin()
-        || binder.context.getSubqueryResults().tryReordering()) {
+    if (!hasGuardedConjunct || binder.context.getSubqueryResults().tryReordering()) {
       return new Plan.Selection(joinInput(input), bound);
     }
     // No conjunct moves below a limit.
@@ -94,6 +110,35 @@ final class SubqueryJoins {
                 "coalesce", List.of(Expressions.combineConjuncts(conjuncts), Expression.FALSE))));
   }
 
+  /**
+   * Whether {@code expression} divides by a column or parses text, which fails for ordinary values.
+   */
+  static boolean needsGuard(Expression expression) {
+    return expression instanceof Expression.Call(String function, List<Expression> arguments, _)
+        && (switch (function) {
+              case "/", "%", "mod", "div" -> !(arguments.getLast() instanceof Expression.Constant);
+              case "cast" ->
+                  arguments.getFirst().type().kind() == TypeKind.TEXT
+                      && expression.type().kind() != TypeKind.TEXT;
+              default -> false;
+            }
+            || arguments.stream().anyMatch(SubqueryJoins::needsGuard));
+  }
+
+  /** Whether a conjunct can move into {@code plan} and leave an earlier one behind. */
+  private static boolean maySeparateConjuncts(Plan plan) {
+    return switch (plan) {
+      case Plan.Join _, Plan.Window _, Plan.Aggregate _, Plan.DistinctOn _, Plan.Unnest _ -> true;
+      default -> plan.getInputs().stream().anyMatch(SubqueryJoins::maySeparateConjuncts);
+    };
+  }
+
+  private static boolean readsOneJoinInput(Expression conjunct, Plan plan) {
+    return plan instanceof Plan.Join
+        ? plan.getInputs().stream().anyMatch(input -> readsOneJoinInput(conjunct, input))
+        : plan.outputs().containsAll(Expressions.collectColumns(conjunct));
+  }
+
   private boolean runsAfterScan(Expression conjunct) {
     return BrokerExpressions.requiresBroker(conjunct)
         || Expressions.collectColumns(conjunct).stream().anyMatch(this::producesColumn);
@@ -109,12 +154,13 @@ final class SubqueryJoins {
     }
   }
 
-  private boolean bindFilter(Node conjunct, boolean isNegated, ExpressionBinder binder) {
+  private boolean bindFilter(
+      Node conjunct, boolean isNegated, boolean hasPredecessor, ExpressionBinder binder) {
     return acceptsJoin(ExpressionBinder.Stage.INPUT)
         && switch (conjunct) {
           case Node.Operation(String name, List<Node> operands)
               when name.equals("not") && !isNegated ->
-              bindFilter(operands.getFirst(), true, binder);
+              bindFilter(operands.getFirst(), true, hasPredecessor, binder);
           case Node.Subquery subquery when subquery.kind() == Node.SubqueryKind.EXISTS -> {
             SubqueryBinder checked = new SubqueryBinder(binder, subquery);
             yield checked.isCorrelated()
@@ -125,7 +171,8 @@ final class SubqueryJoins {
               when node.array() instanceof Node.Subquery subquery
                   && subquery.kind() == Node.SubqueryKind.SET ->
               new SubqueryBinder(binder, subquery).mayBecomeJoin()
-                  && new SubqueryJoin(binder, subquery, this).bindQuantifiedFilter(node, isNegated);
+                  && new SubqueryJoin(binder, subquery, this)
+                      .bindQuantifiedFilter(node, isNegated, hasPredecessor);
           default -> false;
         };
   }
