@@ -183,7 +183,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N302 | [fixed](per-key-work.md): a distinct count merged by value was too low after a node died and the repeated scan spilled. A model found it by reading. | StageRecoveryTest (seen failing) | none | |
 | N310 | [fixed](bugs/N310-compressed-rerun-without-suffix.md) | CompatibilityTest (seen failing), UnrecognizedRerunTest | none | |
 | N311 | fixed; an added member that starts late belongs to K1 | MemberChangeSimulationTest (seen failing), RemovedMemberTest, RecoveryStepTest | none | up to 3 s at a start without a marker holder |
-| N312 | [open](bugs/N312-advisor-rebuilds-a-redundant-rollup.md) | none | none | |
+| N312 | fixed: [the advisor built and dropped one rollup without end](bugs/N312-advisor-rebuilds-a-redundant-rollup.md) | `SelectorTest.rollupThatIsLargerThanPredictedIsNotDroppedAndChosenAgain` | none | A rollup that is larger than predicted stays until it is displaced |
 | N330 to N335 | [fixed](delete-check.md) before `DELETE` was released | DeleteTest, LiteralsTest, QueryLogTest, IndexSelectorTest (seen failing) | none | |
 | L4 | open: [a large DELETE stalls reads](catalog-scale.md) | none | none | |
 | ExchangeTasksTest, CpuSchedulerTest (CI) | fixed: a slot's wait went uncounted if the slot was freed before the thread began to wait; a test assumed that a spinning task never lacks its core for a tick | the same | | |
@@ -290,10 +290,16 @@ These later rows replace earlier ones of the same ID.
 | V37 (limits) | partly fixed: [long statements filled the limits](bugs/V37-long-statements-fill-limits.md) | `ScanExecutorTest`, `TaskAdmissionTest`, `MemoryQueueTest`, `AdmissionTest` | none | Under sustained overload, some long statements are refused after 2 s that would have ended in time |
 | V37 (erasure), L4 | partly fixed: [a DELETE discarded learned parts](bugs/V37-L4-delete-discards-learned-parts.md) | `LearningTest.deletesAndErasuresKeepLearnedPartsCurrent`, `DeletionEditorTest` | none | A `DELETE` takes as long as the builds of its days' learned rollups |
 | V36 | [fixed](bugs/V36-full-disks.md) | FullDiskTest (seen failing), SqlExceptionTest | delete_on_full_disks_reports_retryable_error and statements_fill_disks_before_load pass | large statements fail up to 2 GiB earlier |
+| V34 | [fixed](bugs/V34-backups-on-faulty-locations.md) | S3StoreTest, TransferRoundsTest, FaultyLocationTest | its four pass | 256 KiB per location; two reads per file under Object Lock |
+| V35 | [fixed](bugs/V35-catalog-loss-during-upgrade.md) | RollingUpgradeTest (seen failing) | passes | none |
 | L5 | [fixed](bugs/L5-learned-data-on-shared-disk.md) | FullDiskTest (seen failing) | none | a local cluster learns less on a small disk |
 | N301 (reopened) | [fixed](bugs/N301-cost-reveals-hidden-rows.md) | AccessControlTest (seen failing) | the tester's passes | other tables of such a statement count in full |
 | V45 | [fixed](bugs/V45-console.md) | ConsoleTest (seen failing) | none | no automatic closing parentheses |
 | N415 | [fixed](bugs/N415-row-limit-reveals-masked-value.md) | AccessControlTest (seen failing) | see the file | the row limit ignores more views |
+| V31 (invariants, background commits) | [fixed](bugs/V31-lone-transaction-conflicts.md) from feature level 6 | CatalogStateTest, ConflictTest | none | Retention waits for a transaction that has reserved a load of an expired day |
+| N406 | [fixed](bugs/N406-node-restart-fails-waiting-shard.md) | KnownFaultTest | not rerun | |
+| N413 | [fixed](bugs/N413-shard-of-removed-load-waits.md) | LoadOutcomeTest | not rerun | The refusal takes 20 s |
+| V3 (shards) | [fixed](bugs/V3-rename-splits-load.md) unless a shard's write begins between the lookup and the swap | NameResolutionTest (seen failing) | none | Up to three more small calls per waiting shard |
 | V42 | [fixed](bugs/V42-inferred-types-and-names.md) | WriteDifferentialTest, DeleteTest, NamespaceClientTest, syntax.sql | 6 pass | computed `numeric` columns of CREATE TABLE AS have 38 digits |
 | V43 | [fixed](bugs/V43-pg-dump-archives-and-views.md) | NamespaceClientTest.restoresViewsFromAnArchive | 2 pass | none |
 | V46 | [fixed](bugs/V46-small-refusals.md) | NamespaceClientTest, SessionSemanticsTest | none | none |
@@ -304,3 +310,10 @@ These later rows replace earlier ones of the same ID.
 | K31 | [fixed](bugs/K31-refused-statements.md) | SqlFeatureDifferentialTest | 7 pass | none |
 | N53 | [fixed](bugs/N53-several-aggregate-orders.md) | grouping-sets.sql, DriverTest | none | one copy of the input per order |
 | B3 (joins) | [fixed in WHERE and HAVING](bugs/B3-lost-guards.md); open in ON and after the first row | ConjunctOrderTest, SessionSemanticsTest | none | a failing query may run again |
+| N471 | [fixed](bugs/N471-backup-of-later-level.md) | UnrecordedErasuresTest (seen failing) | the tester's passes | the target must be finalized |
+| N472 | [fixed after finalize-upgrade](bugs/N472-backup-forgets-early-erasure.md) | UnrecordedErasuresTest (seen failing) | the tester's passes | more refused replacements after an old backup |
+| V17 (unknown IDs, times and expired days) | [fixed](bugs/V17-erased-rows-return.md), except for retried queries and overwrites, and data of 0.2.0 | RevivalTest | see the file | A copy with unknown IDs refuses new IDs in its days |
+| N401 (limit) | [fixed](bugs/N401-odbc-commit-without-rows.md) | RequestOutcomeTest (seen failing) | none | The broker keeps inserted rows while a savepoint exists |
+| V14 (atomic batch) | [no fix is possible](bugs/V14-load-settings-outlive-failure.md) | RequestOutcomeTest (expected failure) | none | |
+| V33 | [fixed](bugs/V33-repair-skips-replaced-files.md) | `KnownFaultTest.repairCopiesReplacedFileOfOpenSnapshot`, `PartRelocationTest` | passes | a new field in the catalog's snapshot; repair copies more |
+| N405 | [fixed](bugs/N405-hung-reads-block-loads.md) | `KnownFaultTest.nodeWhoseReadsHangIsNotReady`, `HungDiskTest` | not rerun | a probe reads one block in 5 s |

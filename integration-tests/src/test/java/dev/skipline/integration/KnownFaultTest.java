@@ -62,7 +62,6 @@ class KnownFaultTest {
   /** Runs first, so that no other write has a directory. */
   @Test
   @Order(1)
-  @ExpectedFailure("V30")
   void directoryOfAbortedLoadIsDeletedAfterTransientFailure() throws Exception {
     cluster.executeSql("CREATE TABLE aborted (id integer)");
     Path writeDirectory;
@@ -81,13 +80,10 @@ class KnownFaultTest {
     TestCluster.deleteRecursively(conflictingDirectory);
 
     // Every later erasure waits for this directory.
-    assertThat(holdsWithin(Duration.ofSeconds(5), () -> !Files.exists(writeDirectory)))
-        .as("%s is deleted", writeDirectory)
-        .isTrue();
+    waitUntil(() -> !Files.exists(writeDirectory) && !Files.exists(conflictingDirectory));
   }
 
   @Test
-  @ExpectedFailure("V33")
   void repairCopiesReplacedFileOfOpenSnapshot() throws Exception {
     cluster.executeSql("CREATE TABLE replaced AS SELECT generate_series(1, 100) AS id");
     String segmentSql = "SELECT segment_id FROM system.segments WHERE table_name = 'replaced'";
@@ -99,13 +95,12 @@ class KnownFaultTest {
       waitUntil(() -> !cluster.queryRows(segmentSql).contains(fileId));
 
       faults.restartWithEmptyDisks("storage-3");
-      runSetup(this::waitUntilHealthy);
+      waitUntilHealthy();
       assertThat(faults.listHolders(fileId)).hasSize(3);
     }
   }
 
   @Test
-  @ExpectedFailure("N405")
   void nodeWhoseReadsHangIsNotReady() throws Exception {
     cluster.executeSql(
         "CREATE TABLE hung_reads WITH (time_column = 'day') AS SELECT date '2026-01-01' + n AS day, n FROM generate_series(1, 40) AS n");
@@ -122,34 +117,38 @@ class KnownFaultTest {
           });
       waitUntil(() -> diskFaults.hasBlockedRead("storage-1"));
       // A slow fsync on a busy machine also fails the check, but its message names a write.
-      Callable<Boolean> reportsHungReads =
-          () -> fetchReadiness("storage-1").matches("(?s).*hangs(?!: writing).*");
-      assertThat(holdsWithin(Duration.ofSeconds(14), reportsHungReads))
-          .as("the readiness check reports the reads")
-          .isTrue();
+      waitUntil(() -> fetchReadiness("storage-1").contains("hangs: reading"));
     }
   }
 
   @Test
-  @ExpectedFailure("N406")
-  void waitingShardOutlastsRestartOfStorageNode() throws Exception {
+  void waitingShardOutlastsRestartsOfAllStorageNodes() throws Exception {
     cluster.executeSql("CREATE TABLE waiting (id integer)");
     try (var executor = Executors.newSingleThreadExecutor();
-        Connection connection = cluster.connect()) {
-      TestCluster.executeSql(connection, "BEGIN; SET skipline.load_id = 'waiting'");
-      KnownIssues.copyText(connection, "COPY waiting FROM STDIN (SHARD '0/2')", "1\n");
-      var outcome =
-          executor.submit(
-              () -> KnownIssues.findSqlState(() -> Shards.awaitShards(connection, "waiting")));
+        Connection first = cluster.connect();
+        Connection second = cluster.connect()) {
+      String beginning = "BEGIN; SET skipline.load_id = 'waiting'; SET statement_timeout = '3min'";
+      TestCluster.executeSql(first, beginning);
+      KnownIssues.copyText(first, "COPY waiting FROM STDIN (SHARD '0/2')", "1\n");
+      var firstCommit =
+          executor.submit(() -> {
+            Shards.commitShard(first, "waiting");
+            return null;
+          });
       waitUntil(() -> cluster.queryRows(Shards.COUNT_WAITING_SQL).equals(List.of("1")));
       // The shard calls one more storage node each second.
-      Thread.sleep(Duration.ofSeconds(5));
-      cluster.killNodes("storage-3");
-      cluster.startNodes("storage-3");
-      boolean hasFailed = holdsWithin(Duration.ofMinutes(2), outcome::isDone);
-      connection.abort(Runnable::run);
-      assertThat(hasFailed).as("the shard has stopped waiting").isFalse();
+      Thread.sleep(Duration.ofSeconds(3));
+      cluster.killNodes("storage-1", "storage-2", "storage-3");
+      cluster.startNodes("storage-1", "storage-2", "storage-3");
+      waitUntilNodeCount("state = 'up'", 3);
+      TestCluster.executeSql(second, beginning);
+      KnownIssues.copyText(second, "COPY waiting FROM STDIN (SHARD '1/2')", "2\n");
+      if (!firstCommit.isDone()) {
+        Shards.commitShard(second, "waiting");
+      }
+      firstCommit.get();
     }
+    assertThat(cluster.queryRows("TABLE waiting")).containsExactlyInAnyOrder("1", "2");
   }
 
   /** Runs last, because it removes a node. */

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Maps;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.ColumnHistory;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Namespace;
@@ -49,8 +51,59 @@ public final class BackupState {
                   .filter(learned -> learned.mode() != LearnedProjection.Mode.AUTOMATIC)
                   .toList()));
       ColumnRules.releaseDroppedColumns(editor, table.schema().id());
+      if (state.featureLevel() >= LoadRecord.FEATURE_LEVEL) {
+        putLoads(editor, table, UnrecordedErasures.listLoads(state, table));
+      }
     }
     return buildState(editor);
+  }
+
+  /**
+   * Returns {@code backup} as {@code target} must restore it. A backup from below {@link
+   * LoadRecord#FEATURE_LEVEL} omits its complete erasures, so each table counts as having had one.
+   */
+  public static CatalogState adaptToTarget(CatalogState backup, CatalogState target) {
+    int backupLevel = inferFeatureLevel(backup);
+    if (backupLevel > target.featureLevel()) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the backup has feature level %d, and the cluster has level %d; finish the upgrade first",
+          backupLevel,
+          target.featureLevel());
+    }
+    if (backupLevel >= LoadRecord.FEATURE_LEVEL
+        || target.featureLevel() < LoadRecord.FEATURE_LEVEL) {
+      return backup;
+    }
+    StateEditor editor = createEditor(backup);
+    for (Table table : backup.tables().values()) {
+      putLoads(
+          editor,
+          table,
+          backup.getLoads(table.schema().id()).values().stream()
+              .map(load -> load.recordErasure(table))
+              .toList());
+    }
+    return buildState(editor);
+  }
+
+  /** Some backups store level 0. The coverage of a load record then shows a later level. */
+  private static int inferFeatureLevel(CatalogState backup) {
+    boolean hasCoverage =
+        backup.loads().values().stream()
+            .flatMap(loads -> loads.values().stream())
+            .map(LoadRecord::files)
+            .anyMatch(files -> files != null && files.coverage() != null);
+    return Math.max(backup.featureLevel(), hasCoverage ? LoadRecord.FEATURE_LEVEL : 0);
+  }
+
+  private static void putLoads(StateEditor editor, Table table, List<LoadRecord> loads) {
+    long tableId = table.schema().id();
+    editor.loads =
+        editor
+            .loads
+            .minus(tableId)
+            .plus(tableId, TreePMap.from(Maps.uniqueIndex(loads, LoadRecord::loadId)));
   }
 
   /**
@@ -218,9 +271,15 @@ public final class BackupState {
         state, new CatalogEntry("", 0, new CatalogCommand.CommitTransaction(List.of())));
   }
 
-  /** Returns an editor of a state that has only the counters of {@code source}. */
+  /**
+   * Returns an editor of a state that has only the counters and feature level of {@code source}.
+   */
   private static StateEditor createEmptyEditor(CatalogState source) {
-    StateEditor editor = createEditor(CatalogState.EMPTY);
+    StateEditor editor =
+        new StateEditor(
+            CatalogState.EMPTY,
+            new CatalogEntry("", 0, new CatalogCommand.RaiseFeatureLevel(source.featureLevel())));
+    editor.applyCommand();
     editor.loadVersion = source.loadVersion();
     editor.nextId = source.nextId();
     editor.nextProjectionId = source.nextProjectionId();

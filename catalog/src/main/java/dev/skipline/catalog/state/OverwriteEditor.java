@@ -3,8 +3,6 @@ package dev.skipline.catalog.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
@@ -249,12 +247,9 @@ final class OverwriteEditor {
 
   private void checkPrecondition(boolean holds, String problem) {
     if (!holds) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not commit write %d to table \"%s\": %s",
-          commit.writeId(),
-          table.schema().name(),
-          problem);
+      throw new StaleCommitException(
+          "could not commit write %s to table \"%s\": %s"
+              .formatted(commit.writeId(), table.schema().name(), problem));
     }
   }
 }

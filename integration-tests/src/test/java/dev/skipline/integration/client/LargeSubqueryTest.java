@@ -1,11 +1,11 @@
 package dev.skipline.integration.client;
 
-import dev.skipline.integration.KnownIssues;
-import dev.skipline.integration.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.sql.Connection;
+import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,11 +37,13 @@ class LargeSubqueryTest {
   @Test
   @ExpectedFailure("K23")
   void testsMembershipInMillionsOfValuesAfterGrouping() throws Exception {
-    try (Connection connection = SharedCluster.getCluster().connect()) {
-      KnownIssues.assertNotRefused(
-          connection,
-          "SELECT bucket FROM numbers GROUP BY 1 HAVING count(*) IN (SELECT generate_series(1, 5000000))",
-          "53200");
+    String sql =
+        "SELECT bucket FROM numbers GROUP BY 1 HAVING count(*) IN (SELECT generate_series(1, 5000000))";
+    try {
+      assertThat(SharedCluster.getCluster().queryRows(sql)).hasSize(10);
+    } catch (SQLException failure) {
+      assertThat(failure.getSQLState()).isNotEqualTo("53200");
+      throw failure;
     }
   }
 

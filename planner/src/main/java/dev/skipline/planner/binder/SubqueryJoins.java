@@ -77,7 +77,8 @@ final class SubqueryJoins {
       // Over a join, any other conjunct may prune, or be the key that prevents quadratic time.
       boolean isGuarded =
           hasPredecessor
-              && needsGuard(conjunct) && maySeparateConjuncts(input)
+              && needsGuard(conjunct)
+              && maySeparateConjuncts(input)
               && readsOneJoinInput(conjunct, input);
       if (!hasJoin && runsAfterScan(conjunct)) {
         ordered.add(conjunct);
