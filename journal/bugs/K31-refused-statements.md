@@ -9,6 +9,10 @@ A group's `max_statement_timeout` still covers the whole life of the cursor, sin
 storage nodes carry only that deadline. A request that was sent before it keeps the first one.
 
 **Test.** `SessionSemanticsTest.statementTimeoutAppliesToEachFetch`. The case `cursor-idle-time-counts-toward-timeout-a` failed before.
+`BrokerMemoryTest.cancelAndTimeoutReleaseIdleResults` expected `statement_timeout` to free an idle portal, and failed in CI. It now sets the same 5 s as `max_statement_timeout`,
+with the same assertions.
+
+**Cost.** An idle portal keeps its memory until that timeout, the stall timeout, or another statement's need for the memory.
 
 ## Forms that the binder refused
 

@@ -1,5 +1,6 @@
 package dev.skipline.integration.memory;
 
+import java.util.Map;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.memory.SmallHeapCluster.ROW_COUNT;
@@ -233,8 +234,12 @@ class BrokerMemoryTest {
     Connection blocked = connect();
     CopyOut copy = startCopyOut(blocked, SORTED_QUERY);
     copy.readFromCopy();
-    Connection timed = connect();
-    executeSql(timed, "SET statement_timeout = '5s'");
+    cluster.nodes.executeSql("CREATE WORKLOAD GROUP timed WITH (max_statement_timeout = '5s')");
+    cluster.nodes.executeSql("CREATE USER timed PASSWORD 'secret' SUPERUSER WORKLOAD GROUP timed");
+    Connection timed = cluster.nodes.connect("broker-1", Map.of("user", "timed", "password", "secret"));
+    connections.add(timed);
+    // The session's timeout stops while the portal is suspended, but that of its group does not.
+    executeSql(timed, "SET statement_timeout = '1min'");
     ResultSet timedResult = openPortal(timed, SORTED_QUERY, 1);
     assertThat(cluster.readReservedBytes()).isGreaterThan(200 << 20);
     for (Connection target : List.of(suspended, blocked)) {

@@ -44,11 +44,8 @@ record LateralRewrite(
         context.tryBindWithoutConstants(
             () -> readsOneRow(checked.plan()) ? bindPerRow() : bindByKeys(leftRowCount));
     // The client may have been told the types of the checking pass.
-    return joined != null
-            && listTypes(joined.columns())
-                .equals(listTypes(concatenate(left.columns(), checked.columns())))
-        ? joined
-        : null;
+    List<DataType> types = listTypes(concatenate(left.columns(), checked.columns()));
+    return joined != null && listTypes(joined.columns()).equals(types) ? joined : null;
   }
 
   private static List<DataType> listTypes(List<Relation.NamedColumn> columns) {
@@ -57,10 +54,7 @@ record LateralRewrite(
 
   /** Whether {@code plan} computes its rows from expressions alone. */
   private static boolean readsOneRow(Plan plan) {
-    return plan instanceof Plan.Project
-            || plan instanceof Plan.Selection
-            || plan instanceof Plan.Unnest
-        ? readsOneRow(plan.getInputs().getFirst())
+    return (plan instanceof Plan.Project || plan instanceof Plan.Selection || plan instanceof Plan.Unnest) ? readsOneRow(plan.getInputs().getFirst())
         : plan.equals(Plan.Values.SINGLE_ROW);
   }
 
