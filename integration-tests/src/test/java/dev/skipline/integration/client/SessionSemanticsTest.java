@@ -178,9 +178,10 @@ class SessionSemanticsTest {
     try (WireClient client = WireClient.logIn(cluster)) {
       client.runQuery("CREATE TABLE listed (id int)");
       // The definition is bound twice, and only both passes together exceed the limit.
-      String sql = "CREATE MATERIALIZED VIEW listed_counts AS SELECT (id > 0) IN (%strue), count(*) FROM listed GROUP BY 1".formatted("1 BETWEEN 1 AND 2,".repeat(75_000));
-      assertThat(client.runQuery(sql))
-          .containsAnyOf("E:54001", "E:53200");
+      String sql =
+          "CREATE MATERIALIZED VIEW listed_counts AS SELECT (id > 0) IN (%strue), count(*) FROM listed GROUP BY 1"
+              .formatted("1 BETWEEN 1 AND 2,".repeat(75_000));
+      assertThat(client.runQuery(sql)).containsAnyOf("E:54001", "E:53200");
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.skipline.integration.memory;
 
-import java.util.Map;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static dev.skipline.integration.memory.SmallHeapCluster.ROW_COUNT;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -236,7 +236,8 @@ class BrokerMemoryTest {
     copy.readFromCopy();
     cluster.nodes.executeSql("CREATE WORKLOAD GROUP timed WITH (max_statement_timeout = '5s')");
     cluster.nodes.executeSql("CREATE USER timed PASSWORD 'secret' SUPERUSER WORKLOAD GROUP timed");
-    Connection timed = cluster.nodes.connect("broker-1", Map.of("user", "timed", "password", "secret"));
+    Connection timed =
+        cluster.nodes.connect("broker-1", Map.of("user", "timed", "password", "secret"));
     connections.add(timed);
     // The session's timeout stops while the portal is suspended, but that of its group does not.
     executeSql(timed, "SET statement_timeout = '1min'");

@@ -54,7 +54,10 @@ record LateralRewrite(
 
   /** Whether {@code plan} computes its rows from expressions alone. */
   private static boolean readsOneRow(Plan plan) {
-    return (plan instanceof Plan.Project || plan instanceof Plan.Selection || plan instanceof Plan.Unnest) ? readsOneRow(plan.getInputs().getFirst())
+    return (plan instanceof Plan.Project
+            || plan instanceof Plan.Selection
+            || plan instanceof Plan.Unnest)
+        ? readsOneRow(plan.getInputs().getFirst())
         : plan.equals(Plan.Values.SINGLE_ROW);
   }
 
