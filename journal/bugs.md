@@ -61,7 +61,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | S6 | fixed | DataDirectoryPermissionTest (not run without the fix) | none |  |
 | C1, C2, C3, C5, C6, C10 | fixed earlier | see journal/bugs; C10's index XX000 checked by reading only | seqs_table.parquet not rerun |  |
 | C1 (stalled readers) | a cause fixed; the one failure did not recur, but the peak under CPU starvation fell from 470 to 383 of 512 MiB | DistributedScanTest.rowStreamIsChargedForOnePageAtATime | none | fewer overlapping fetches |
-| C8 | four forms fixed earlier; moved members open after a failed attempt | CatalogLossTest (expected failure), MovedMembersTest | 09-12 pass |  |
+| C8 | [fixed](bugs/C8-restarts-and-restores-that-never-serve.md); moved members need `admin restore` | CatalogLossTest, MovedMembersTest | 09-12 pass | one more call per restore |
 | C9 | fixed (readiness was already) | CommandInputTest.serverIgnoresSighup, ClientTlsTest; the rolling-restart snippet is untested | none | One handshake at start |
 | C10, rollup | fixed earlier | RewriteDifferentialTest.rewrittenQueriesMatch (read, not run) | No case | None |
 | C11 | fixed earlier | AccessPathTest.rollupErrorLeavesItsLoadUncovered (passes) | No case | Uncovered loads are scanned |
@@ -138,10 +138,9 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N42 | fixed | ScanOutcomeDifferentialTest | none | a hash entry per group and value |
 | N50, N51 | fixed | OperandTypeTest (seen failing) | pass | a view whose comparison binds differently is not used until it is created again |
 | N52 | fixed | OperandTypeTest | none | `numeric` states are stored as text |
-| N53 | open after a failed attempt | OperandTypeTest (expected failure) | defect |  |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
 | N70 | fixed | ConnectivityMonitorTest | pass | a ping per node and second |
-| N71 | fixed for refused loads and rewrites; other changes not attempted | MarkerReserveTest (one expected failure) | pass |  |
+| N71 | [fixed](bugs/N71-refused-loads-exhaust-marker-reserve.md) | FullDiskTest, MarkerReserveTest | changes_use_up_marker_reserve fails before and passes now | most changes are refused while the reserve is in use |
 | N80 | fixed | RepairSchedulingTest.dropsSurplusReplicasWithoutAbortingMaintenance | pass | none |
 | N81 | fixed | HungDiskTest | pass | call file.pingDrive; a rewrite fails if its input's only replica stalls |
 | N82 | fixed | QueryLogTest.hungWriteBlocksNoAppendAndBoundsTheBacklog | pass | log lines can be dropped during a hang |
@@ -207,10 +206,8 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | K21 | fixed | FrameWriterTest (seen failing) | pass | |
 | K22 | fixed for a local reproduction; not repeated at scale | StageAdmissionTest (seen failing) | none | |
 | K34 | fixed | DriverTest.restoresDumpWithRows, ClusterLayoutTest, DistributionTest | | |
-| K23, K31 | open | RefusedStatementTest (expected failures) | defect | |
 | K24 | fixed | ThreadPriorityTest | none | |
 | K33 | fixed | ConsoleTest; the colors, the column order and the gaps of lines have no assertion | | |
-| K30 | open; null-safe joins of K30 are fixed | none | | |
 | K32 | fixed | SwitchLayoutTest (seen failing) | 5 pass | |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
@@ -309,6 +306,10 @@ These later rows replace earlier ones of the same ID.
 | K31 (cursors) | [fixed](bugs/K31-refused-statements.md) | SessionSemanticsTest.statementTimeoutAppliesToEachFetch | passes | none |
 | V32 | [fixed](bugs/V32-rewrites-depend-on-one-node.md) | `LoadFailoverTest`, `KnownFaultTest.temporaryTableIsIndexedAfterDrainOfDeadNode` | all three pass | pings during the slow calls of a rewrite |
 | N470 | [fixed](bugs/N470-large-group-fills-broker.md) | GroupingUnderFaultsTest (seen failing) | the tester's passes | |
+| K23, K30 | [fixed](bugs/K23-K30-queries-per-outer-row.md), except a large IN where no join can precede it | LargeSubqueryTest, SqlFeatureDifferentialTest | pass | stages take a sixth of a statement's memory |
+| K31 | [fixed](bugs/K31-refused-statements.md) | SqlFeatureDifferentialTest | 7 pass | none |
+| N53 | [fixed](bugs/N53-several-aggregate-orders.md) | grouping-sets.sql, DriverTest | none | one copy of the input per order |
+| B3 (joins) | [fixed in WHERE and HAVING](bugs/B3-lost-guards.md); open in ON and after the first row | ConjunctOrderTest, SessionSemanticsTest | none | a failing query may run again |
 | N471 | [fixed](bugs/N471-backup-of-later-level.md) | UnrecordedErasuresTest (seen failing) | the tester's passes | the target must be finalized |
 | N472 | [fixed after finalize-upgrade](bugs/N472-backup-forgets-early-erasure.md) | UnrecordedErasuresTest (seen failing) | the tester's passes | more refused replacements after an old backup |
 | V17 (unknown IDs, times and expired days) | [fixed](bugs/V17-erased-rows-return.md), except for retried queries and overwrites, and data of 0.2.0 | RevivalTest | see the file | A copy with unknown IDs refuses new IDs in its days |

@@ -217,12 +217,18 @@ final class PendingChanges {
       QueryContext context) {
     PendingLoad pending =
         joinPendingLoad(
-            table, columns, settings, hasSavepoint && settings.values().isEmpty(), context);
+            table, columns, settings, hasSavepoint && settings.values().isEmpty() && canSaveRows(context), context);
     TableLoad load = pending.openLoad(context);
     SavedRows saved = pending.savedRows;
     return saved != null && saved.getInputCount() == pending.inputCount - 1
         ? saved.appendRows(load, rows, columns, ++position, context)
         : load.appendRows(rows, columns, context);
+  }
+
+  /** Saved rows take a quarter of the session's memory at most; savepoints then end each load. */
+  private boolean canSaveRows(QueryContext context) {
+    return savingLoads.stream().mapToLong(pending -> requireNonNull(pending.savedRows).getByteCount()).sum()
+        < context.getSessionMemory().getLimitBytes() / 4;
   }
 
   private PendingLoad joinPendingLoad(

@@ -295,7 +295,7 @@ public final class Transaction {
   /** Stages the drop of temporary tables, after {@link #stageDefinition}. */
   public void stageTemporaryDrops(List<Long> tableIds, QueryContext context) {
     hasMetadataChange |= !tableIds.isEmpty();
-    beginChange();
+    releaseSnapshot();
     stageLoads(tableIds::contains, context);
     database.stageChanges(
         Long.MAX_VALUE,

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.core.schema.ColumnHistory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -337,7 +338,7 @@ public final class LoadCoordinator {
       Table original, int projectionId, CatalogState state) {
     Table table = state.findTable(original.schema().id());
     if (table == null
-        || table.schema().clusterColumnIds().equals(original.schema().clusterColumnIds())
+        || getFirstClusteredWriteId(table) == getFirstClusteredWriteId(original)
         || !(original.findProjection(projectionId) instanceof Projection.Index replaced)) {
       return null;
     }
@@ -350,6 +351,11 @@ public final class LoadCoordinator {
                 && index.includedColumnIds().equals(replaced.includedColumnIds()))
         .findFirst()
         .orElse(null);
+  }
+
+  private static long getFirstClusteredWriteId(Table table) {
+    ColumnHistory history = table.schema().history();
+    return history == null ? 0 : history.firstClusteredWriteId();
   }
 
   private static int getProjectionId(CatalogState state, long tableId, String projectionName) {

@@ -2,7 +2,6 @@ package dev.skipline.integration.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -180,9 +179,9 @@ class SessionSemanticsTest {
       client.runQuery("CREATE TABLE listed (id int)");
       // The definition is bound twice, and only both passes together exceed the limit.
       String sql =
-          "CREATE MATERIALIZED VIEW listed_counts AS SELECT (id > 0) IN (%strue), count(*) FROM listed GROUP BY 1";
-      assertThat(client.runQuery(sql.formatted("1 BETWEEN 1 AND 2,".repeat(75_000))))
-          .containsAnyOf("E:54001", "E:53200");
+          "CREATE MATERIALIZED VIEW listed_counts AS SELECT (id > 0) IN (%strue), count(*) FROM listed GROUP BY 1"
+              .formatted("1 BETWEEN 1 AND 2,".repeat(75_000));
+      assertThat(client.runQuery(sql)).containsAnyOf("E:54001", "E:53200");
     }
   }
 
@@ -197,7 +196,6 @@ class SessionSemanticsTest {
   }
 
   @Test
-  @ExpectedFailure("B3")
   void subqueryGuardPrecedesCastInHaving() throws Exception {
     cluster.executeSql("CREATE TABLE readings (kind int, value text)");
     cluster.copyCsv("readings", "0,abc\n1,1\n2,7\n");
