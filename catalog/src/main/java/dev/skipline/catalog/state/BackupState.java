@@ -60,9 +60,11 @@ public final class BackupState {
 
   /**
    * Returns {@code backup} as {@code target} must restore it. A backup from below {@link
-   * LoadRecord#FEATURE_LEVEL} omits its complete erasures, so each table counts as having had one.
+   * LoadRecord#FEATURE_LEVEL} omits its complete erasures, so if its cluster {@code hadErasure},
+   * each table counts as having had one.
    */
-  public static CatalogState adaptToTarget(CatalogState backup, CatalogState target) {
+  public static CatalogState adaptToTarget(
+      CatalogState backup, boolean hadErasure, CatalogState target) {
     int backupLevel = inferFeatureLevel(backup);
     if (backupLevel > target.featureLevel()) {
       throw SqlException.of(
@@ -71,19 +73,23 @@ public final class BackupState {
           backupLevel,
           target.featureLevel());
     }
-    if (backupLevel >= LoadRecord.FEATURE_LEVEL
-        || target.featureLevel() < LoadRecord.FEATURE_LEVEL) {
+    if (backupLevel >= LoadRecord.FEATURE_LEVEL || !hadErasure) {
       return backup;
     }
     StateEditor editor = createEditor(backup);
+    List<Erasure> erasures = new ArrayList<>(backup.erasures().erasures());
     for (Table table : backup.tables().values()) {
-      putLoads(
-          editor,
-          table,
-          backup.getLoads(table.schema().id()).values().stream()
-              .map(load -> load.recordErasure(table))
-              .toList());
+      long tableId = table.schema().id();
+      List<LoadRecord> loads = List.copyOf(backup.getLoads(tableId).values());
+      List<LoadRecord> erased = loads.stream().map(load -> load.recordErasure(table)).toList();
+      if (target.featureLevel() >= LoadRecord.FEATURE_LEVEL) {
+        putLoads(editor, table, erased);
+      } else if (!erased.equals(loads)) {
+        // Older nodes cannot read those records, so the restore begins an erasure instead.
+        erasures.add(Erasure.create(0, tableId, table.schema().name(), 0));
+      }
     }
+    editor.erasures = editor.erasures.withErasures(erasures);
     return buildState(editor);
   }
 

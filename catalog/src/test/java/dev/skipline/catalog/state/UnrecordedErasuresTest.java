@@ -29,7 +29,10 @@ class UnrecordedErasuresTest {
 
   @Test
   void backupWithoutErasureAllowsTheReplacement() {
+    CatalogState earlyBackup = extractBackup();
+    assertThat(restoreBackup(earlyBackup).erasures().erasures()).isEmpty();
     finalizeUpgrade();
+    assertThat(isOriginalErased(restoreBackup(earlyBackup))).isFalse();
     assertThat(isOriginalErased(restoreBackup(extractBackup()))).isFalse();
   }
 
@@ -38,6 +41,7 @@ class UnrecordedErasuresTest {
     completeErasure();
     CatalogState backup = extractBackup();
     assertThat(restoreBackup(backup).loads()).isEqualTo(catalog.getState().loads());
+    assertThat(restoreBackup(backup).erasures().listPurging()).hasSize(1);
     finalizeUpgrade();
     assertThat(isOriginalErased(restoreBackup(backup))).isTrue();
   }
@@ -46,7 +50,7 @@ class UnrecordedErasuresTest {
   void clusterOfALowerFeatureLevelRefusesTheBackup() {
     CatalogState target = catalog.getState();
     finalizeUpgrade();
-    assertThatThrownBy(() -> BackupState.adaptToTarget(extractBackup(), target))
+    assertThatThrownBy(() -> BackupState.adaptToTarget(extractBackup(), false, target))
         .hasMessageContaining("the backup has feature level 6, and the cluster has level 5");
   }
 
@@ -94,7 +98,8 @@ class UnrecordedErasuresTest {
   }
 
   private CatalogState restoreBackup(CatalogState backup) {
-    return BackupState.adaptToTarget(backup, catalog.getState());
+    CatalogState state = catalog.getState();
+    return BackupState.adaptToTarget(backup, !state.erasures().erasures().isEmpty(), state);
   }
 
   private static boolean isOriginalErased(CatalogState state) {
