@@ -7,6 +7,7 @@ import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import dev.skipline.backup.store.StoreLocation.S3Access;
 import dev.skipline.core.error.SqlException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -128,8 +129,20 @@ final class S3Store implements ObjectStore {
 
   @Override
   public InputStream openObject(String key) throws IOException {
-    return callServer(
-        key, () -> client.getObject(request -> request.bucket(bucket).key(prefix + key)));
+    InputStream body =
+        callServer(
+            key, () -> client.getObject(request -> request.bucket(bucket).key(prefix + key)));
+    return new FilterInputStream(body) {
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        try {
+          return super.read(target, offset, length);
+        } catch (IOException failure) {
+          throw new TransientStoreException(
+              getUrl(key) + ": " + failure.getMessage(), true, failure);
+        }
+      }
+    };
   }
 
   @Override

@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -149,6 +150,14 @@ public final class MarkerWriter {
     CatalogState state = log.getState();
     return state.recovery().holderSets().stream()
         .anyMatch(set -> set.stream().noneMatch(nodeId -> MarkerHolders.isLive(state, nodeId)));
+  }
+
+  /** Returns whether marking an entry needs a holder that {@code matchesNodeId} accepts. */
+  public boolean dependsOnHolder(Predicate<Integer> matchesNodeId) {
+    List<List<Integer>> sets = log.getState().recovery().holderSets();
+    return !sets.isEmpty()
+        && sets.getLast().stream().filter(matchesNodeId.negate()).count()
+            < MarkerHolders.getWriteQuorum(sets.getLast());
   }
 
   /** Retries failed writes, and takes the next step of a change of holders or members. */
