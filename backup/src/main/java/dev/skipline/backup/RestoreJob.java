@@ -128,7 +128,8 @@ public final class RestoreJob {
 
   /** Returns what is to be published, with the given IDs if it is one table. */
   private CatalogState selectContents(CatalogState target, long tableId, int firstProjectionId) {
-    CatalogState adapted = BackupState.adaptToTarget(backup, contents.summary().cleanLoadVersion() > 0, target);
+    CatalogState adapted =
+        BackupState.adaptToTarget(backup, contents.summary().cleanLoadVersion() > 0, target);
     if (selection == null) {
       return adapted;
     }

@@ -263,7 +263,10 @@ class StatementFaultTest {
     assertEffects(sessions, outcomes, SUCCESS, "53100");
   }
 
-  /** Returns a session of each kind, SELECT first, each alone on its table, so that none may get 40001. */
+  /**
+   * Returns a session of each kind, SELECT first, each alone on its table, so that none may get
+   * 40001.
+   */
   private static List<Session> openSessions() throws Exception {
     List<Session> sessions = new ArrayList<>();
     for (Kind kind : Kind.values()) {
