@@ -53,6 +53,9 @@ final class CpuPolicy {
   /** All levels but the first leave up to one core in this many to the JIT compiler. */
   static final int COMPILER_CORE_DIVISOR = 2;
 
+  /** They do so only while this many short statements per core wait, as after a cold start. */
+  static final int SHORT_BACKLOG_PER_CORE = 4;
+
   /** A fraction of a core is left to background threads in periods of this length. */
   static final long BACKGROUND_PERIOD_NANOS = 20_000_000;
 

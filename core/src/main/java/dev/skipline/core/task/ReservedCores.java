@@ -11,6 +11,10 @@ package dev.skipline.core.task;
 record ReservedCores(int compilerCount, int backgroundCount, int learningCount) {
   static final ReservedCores NONE = new ReservedCores(0, 0, 0);
 
+  ReservedCores withoutCompiler() {
+    return compilerCount == 0 ? this : new ReservedCores(0, backgroundCount, learningCount);
+  }
+
   /** Returns the number of busy cores from which no work of {@code level} may start. */
   int computeLimit(int level, int coreCount) {
     if (level == 0) {

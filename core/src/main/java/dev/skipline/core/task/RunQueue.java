@@ -135,10 +135,11 @@ final class RunQueue<T> {
   @Nullable Entry<T> poll(int busyCount, ReservedCores reserved) {
     // Levels that may not start would otherwise lose their shares to a saturated level 0.
     boolean mayOversubscribe = !levels.getFirst().entries.isEmpty();
+    ReservedCores applied = hasShortBacklog() ? reserved : reserved.withoutCompiler();
     Level next = null;
     for (int index = 0;
         index < levels.size()
-            && busyCount < reserved.computeLimit(mayOversubscribe ? 0 : index, coreCount);
+            && busyCount < applied.computeLimit(mayOversubscribe ? 0 : index, coreCount);
         index++) {
       Level level = levels.get(index);
       if (!level.entries.isEmpty() && (next == null || level.virtualNanos < next.virtualNanos)) {
@@ -152,6 +153,14 @@ final class RunQueue<T> {
     Entry<T> entry = requireNonNull(next.entries.poll());
     forgetEntry(entry);
     return entry;
+  }
+
+  /**
+   * Only such a backlog justifies idle cores for the compiler. New query shapes keep it busy in a
+   * warm process too, where its cores would come from the few that long statements have.
+   */
+  private boolean hasShortBacklog() {
+    return countEntries(CpuPolicy.LONG_LEVEL) >= CpuPolicy.SHORT_BACKLOG_PER_CORE * coreCount;
   }
 
   /** Returns whether the next statement of an aging level has waited {@code nanos} in all. */
@@ -168,7 +177,11 @@ final class RunQueue<T> {
 
   /** Returns the number of entries in the first {@code levelCount} levels. */
   int countEntries(int levelCount) {
-    return IntStream.range(0, levelCount).map(index -> levels.get(index).entries.size()).sum();
+    int count = 0;
+    for (int index = 0; index < levelCount; index++) {
+      count += levels.get(index).entries.size();
+    }
+    return count;
   }
 
   int countEntries(int levelCount, WorkloadGroup group) {

@@ -162,8 +162,22 @@ class RunQueueTest {
         .containsExactly(9, 3, 3, 3);
     assertThat(sizes.stream().map(size -> findMaxBusyCount(size, new ReservedCores(0, 1, 2))))
         .containsExactly(4, 3, 2, 1);
-    assertThat(sizes.stream().map(size -> findMaxBusyCount(size, new ReservedCores(2, 1, 2))))
+    assertThat(
+            Stream.of(0, 1, 2, 4)
+                .map(level -> new ReservedCores(2, 1, 2).computeLimit(level, CORE_COUNT) - 1))
         .containsExactly(4, 1, 0, 0);
+  }
+
+  @Test
+  void compilerTakesCoresOnlyDuringABacklogOfShortStatements() {
+    var reserved = new ReservedCores(2, 1, 0);
+    assertThat(Stream.of(1L, 10L, 50L, 1000L).map(size -> findMaxBusyCount(size, reserved)))
+        .containsExactly(9, 3, 2, 2);
+    for (int index = 1; index < CpuPolicy.SHORT_BACKLOG_PER_CORE * CORE_COUNT; index++) {
+      addStatement("waiting", 0, 10);
+    }
+    assertThat(findMaxBusyCount(10, reserved)).isEqualTo(1);
+    assertThat(queue.poll(CORE_COUNT - 1, reserved)).isNotNull();
   }
 
   @Test
