@@ -287,7 +287,8 @@ These later rows replace earlier ones of the same ID.
 | V8 | records of expired loads are freed | CommandAdmissionTest, RevivalTest.resendRevivesNoRowAfterItsLoadRecordHasExpired | not rerun | those days load only by COPY or INSERT without an ID |
 | N403 | fixed, unless the catalog leader is of 0.2.0 | CommandAdmissionTest.expiryKeepsTheFirstDayOfARaisedRetention | not rerun | an expiry is applied twice before finalize-upgrade |
 | [read-only](bugs/read-only-default-changes-its-request.md) | fixed | RequestOutcomeTest.defaultAccessModeAppliesFromTheNextRequest | none | none |
-| V37 (limits) | partly fixed: [long statements filled the limits](bugs/V37-long-statements-fill-limits.md) | `ScanExecutorTest`, `TaskAdmissionTest`, `MemoryQueueTest`, `AdmissionTest` | none | Under sustained overload, some long statements are refused after 2 s that would have ended in time |
+| N416 | mostly fixed: [the compiler took the cores of long statements](bugs/N416-compiler-takes-cores-of-long-statements.md) | `RunQueueTest.compilerTakesCoresOnlyDuringABacklogOfShortStatements` | none | |
+| V37 (limits) | partly fixed: [long statements filled the limits](bugs/V37-long-statements-fill-limits.md) | `ScanExecutorTest`, `TaskAdmissionTest`, `MemoryQueueTest`, `AdmissionTest`; `ColdStartAdmissionTest` (expected failure) | none | Under sustained overload, some long statements are refused after 2 s that would have ended in time |
 | V37 (erasure), L4 | partly fixed: [a DELETE discarded learned parts](bugs/V37-L4-delete-discards-learned-parts.md) | `LearningTest.deletesAndErasuresKeepLearnedPartsCurrent`, `DeletionEditorTest` | none | A `DELETE` takes as long as the builds of its days' learned rollups |
 | V36 | [fixed](bugs/V36-full-disks.md) | FullDiskTest (seen failing), SqlExceptionTest | delete_on_full_disks_reports_retryable_error and statements_fill_disks_before_load pass | large statements fail up to 2 GiB earlier |
 | V34 | [fixed](bugs/V34-backups-on-faulty-locations.md) | S3StoreTest, TransferRoundsTest, FaultyLocationTest | its four pass | 256 KiB per location; two reads per file under Object Lock |

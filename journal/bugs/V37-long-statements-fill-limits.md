@@ -21,3 +21,23 @@ No test with separate processes fills the limit: whether a node has sized its sc
 **Cost.** Long statements may hold all of a node's scans instead of half, and under sustained overload some are refused after 2 s that would have ended in time. Each broker queue can reach two thirds of the nodes' query memory instead of half.
 
 **Left.** Short statements are refused when they fill the limit themselves, as in the first 20 s of a new cluster at its full rate, or when a broker's own cores are overloaded.
+Waiting narrow statements can still hold all connections; `ColdStartAdmissionTest` is an expected failure.
+
+## Cold starts on one node
+
+One storage node of four cores with 77M rows × 40 columns, no compiled code and nothing learned, got the tuning blend at 400 queries/s over 1,000 connections, with a 15 s client timeout.
+The broker, the catalog and the driver shared six cores. Each figure is one run, and gives the percentage of the short queries that failed or took over 1 s, from 15 to 30 s and from 45 to 60 s.
+
+| Build | Runs |
+|---|---|
+| 906d618a | 100 and 3.5; 95 and **100**; 27 and 3.1 |
+| Cores for the compiler whenever it is busy | 32 and 1.7; 24 and 1.3; 100 and **96** |
+| Only during a backlog of short statements ([N416](N416-compiler-takes-cores-of-long-statements.md)) | 34 and 1.9; 53 and 1.6; 96 and **100** |
+| No cores for the compiler | 100 and 3.0 |
+| No cores for the compiler or learning | 100 and 2.9 |
+| Starved narrow statements are refused too | 100 and 1.0; without those cores, 79 and 3.0 |
+
+Refusing starved narrow statements doubled the refusals of short queries and did not shorten the recovery, so it was not kept.
+
+Each build also had a run that did not recover. The node's scans then used only 0.9 to 1.5 cores, against about 2, which points to the broker or the driver. Clients that time out reconnect, and their logins may sustain the overload; that was not examined.
+In one further run of one of the first two builds, the broker accepted no connection afterwards. The figures of those two and the log were lost.
