@@ -2,7 +2,6 @@ package dev.skipline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.Connection;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

@@ -217,7 +217,11 @@ final class PendingChanges {
       QueryContext context) {
     PendingLoad pending =
         joinPendingLoad(
-            table, columns, settings, hasSavepoint && settings.values().isEmpty() && canSaveRows(context), context);
+            table,
+            columns,
+            settings,
+            hasSavepoint && settings.values().isEmpty() && canSaveRows(context),
+            context);
     TableLoad load = pending.openLoad(context);
     SavedRows saved = pending.savedRows;
     return saved != null && saved.getInputCount() == pending.inputCount - 1
@@ -227,7 +231,9 @@ final class PendingChanges {
 
   /** Saved rows take a quarter of the session's memory at most; savepoints then end each load. */
   private boolean canSaveRows(QueryContext context) {
-    return savingLoads.stream().mapToLong(pending -> requireNonNull(pending.savedRows).getByteCount()).sum()
+    return savingLoads.stream()
+            .mapToLong(pending -> requireNonNull(pending.savedRows).getByteCount())
+            .sum()
         < context.getSessionMemory().getLimitBytes() / 4;
   }
 

@@ -1,6 +1,5 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.core.schema.ColumnHistory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -19,6 +18,7 @@ import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.schema.ColumnHistory;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
