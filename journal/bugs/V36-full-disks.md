@@ -14,6 +14,17 @@ filled disks with 7 GB free, and failed with `58000` and a Java exception's text
 spills and every write but `COPY` before the last 2 GiB (1% to 5% of the disk), unless they need at most a sixteenth of the free space:
 otherwise a disk that loads have filled would refuse the `DELETE` that frees it. A task that finds a disk full moves to another node.
 
+**Found in the fix,** by a model, on 30 nodes with nearly full disks:
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Compaction beside a backup took most of the reserve | Each job was small, and its replicas were not checked | Compaction and learned builds never enter it, and ask every replica. Other small writes get half of it. | `FullDiskTest.compactionWaitsUntilMoreThanTheReserveIsFree` |
+| The advisor then dropped all learned data | Parts that only the backup held counted as lasting | They count as free unless a node is full | None |
+| A large `CREATE TABLE AS` failed with `53200` | Outputs that could not spill took the operators' memory (by reading) | They fail with `53100` beyond their share of the heap | `TaskOutputTest.outputsWithoutDiskSpaceTakeOnlyTheirShareOfMemory` |
+| Messages blamed a missing file, and a node for a full backup location | | They name the cause | The first test |
+
+These two tests were not run without the fixes, and the large run was not repeated.
+
 **Tests.** `FullDiskTest.statementsReportFullDisks` and `largeWritesLeaveTheReserveToLoads` (both seen failing), and `SqlExceptionTest`.
 `delete_on_full_disks_reports_retryable_error` passes. So does the new case `statements_fill_disks_before_load`: on 400 MiB of tmpfs, two
 `CREATE TABLE AS`, a sort and a grouping fail with `53100` while no concurrent load fails.
@@ -22,4 +33,4 @@ otherwise a disk that loads have filled would refuse the `DELETE` that frees it.
 a storage node's spill quota is tried on other nodes before it fails. `write.renew` has a new hint.
 
 **Limits.** Java gives ENOSPC only as text, which a locale with translated C library messages hides; the reserve does not depend on it.
-A replica that another node sends is not checked against the reserve, but each node also builds, and stops the write there.
+A replica that another node sends for a statement is not checked against the reserve, but each node also builds, and stops the write there.

@@ -82,6 +82,23 @@ class FullDiskTest {
   }
 
   @Test
+  void compactionWaitsUntilMoreThanTheReserveIsFree() throws Exception {
+    String partsSql = "SELECT part_id FROM system.parts WHERE table_name = 'resorted'";
+    cluster.executeSql("CREATE TABLE resorted AS SELECT * FROM calls WHERE id < 1000");
+    List<String> partIds = cluster.queryRows(partsSql);
+    StorageFaults faults = new StorageFaults(cluster);
+    int logLength = faults.readLog("catalog-1").length();
+    try (var _ = diskFaults.setFreeSpace(NEARLY_FULL_BYTES)) {
+      cluster.executeSql("ALTER TABLE resorted SET (cluster_by = 'token')");
+      waitUntil(() ->
+          faults.readLog("catalog-1").indexOf("has the disk space to rewrite", logLength) >= 0
+              || !cluster.queryRows(partsSql).equals(partIds));
+      assertThat(cluster.queryRows(partsSql)).isEqualTo(partIds);
+    }
+    waitUntil(() -> !cluster.queryRows(partsSql).equals(partIds));
+  }
+
+  @Test
   void nodesOnOneDiskShareItsFreeSpace() throws Exception {
     long freeBytes = 256 << 20;
     try (var _ = diskFaults.setFreeSpace(freeBytes)) {

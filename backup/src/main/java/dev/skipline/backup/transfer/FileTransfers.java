@@ -51,10 +51,14 @@ public final class FileTransfers {
   }
 
   static void uploadFile(
-      ObjectStore store, String key, LocalFile file, VerifyingStream.PieceSource source)
-      throws IOException {
-    store.putObject(
-        key, file.byteCount(), () -> new VerifyingStream(file, "file " + file.id(), source));
+      ObjectStore store, String key, LocalFile file, VerifyingStream.PieceSource source) {
+    try {
+      store.putObject(
+          key, file.byteCount(), () -> new VerifyingStream(file, "file " + file.id(), source));
+    } catch (IOException failure) {
+      throw SqlException.fromIoFailure(
+          "cannot copy file " + file.id() + " to the backup location", failure);
+    }
   }
 
   /** Throws DATA_CORRUPTED if the object is missing or damaged. */

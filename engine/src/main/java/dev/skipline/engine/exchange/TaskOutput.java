@@ -101,6 +101,12 @@ public final class TaskOutput implements AutoCloseable {
   }
 
   private void reserveWithoutDisk(long byteCount) {
+    if (spillFailure != null
+        && spillFailure.getState() == SqlState.DISK_FULL
+        && space.isMemoryFull()) {
+      // Otherwise an operator would fail for lack of the memory that the outputs have taken.
+      throw spillFailure;
+    }
     try {
       memory.reserveBytes(byteCount);
     } catch (SqlException failure) {

@@ -1,5 +1,6 @@
 package dev.skipline.engine.exchange;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -113,6 +114,24 @@ class TaskOutputTest {
         fixture.writeRows(new Partitioning.Single());
         assertThat(fixture.readBucket(0)).isEqualTo(TestRows.listRows(fixture.batches));
       }
+    }
+  }
+
+  @Test
+  void outputsWithoutDiskSpaceTakeOnlyTheirShareOfMemory() {
+    try (Fixture fixture = new Fixture(0);
+        TaskOutput output =
+            new TaskOutput(new OutputSpace(new SpillSpace(directory, 1), 0), memory, 0)) {
+      var context = new OperatorContext(memory, new Cancellation(), SpillSpace.NONE, Map.of());
+      assertThatThrownBy(() -> {
+            for (Batch batch : fixture.batches) {
+              try (var writer =
+                  new OutputWriter(output, fixture.columns, new Partitioning.Single(), context)) {
+                writer.writeAll(BatchCursor.of(List.of(batch)));
+              }
+            }
+          })
+          .hasMessageContaining("spill quota");
     }
   }
 

@@ -83,6 +83,7 @@ record BuildStep(
     Thread.startVirtualThread(() -> watchTargets(context, stepContext, end));
     try (WriteJob job = new WriteJob(catalog, client, table.schema().id(), true)) {
       job.shareSlots(slots, priority);
+      job.avoidLoadReserve();
       job.setCpuLimit(computeCpuLimit());
       List<Part> parts = plan.buildParts(job, state, stepContext);
       // A projection that was dropped or banned meanwhile must not fail the others.

@@ -36,12 +36,18 @@ final class DiskCapacities {
   }
 
   /**
-   * Like {@link #computeFreeBytes}, but ignores recent losses of capacity, except on a node that
-   * refuses files for lack of space.
+   * Like {@link #computeFreeBytes}, but ignores the parts that only backups hold, and recent losses
+   * of capacity, except on a node that refuses files for lack of space.
    */
   synchronized double computeLongTermFreeBytes(CatalogState state) {
     recordCapacities(state);
-    return sumFreeBytes(
+    boolean isAnyDiskFull =
+        state.nodes().values().stream().anyMatch(node -> node.health() == NodeHealth.DISK_FULL);
+    long heldBytes =
+        isAnyDiskFull
+            ? 0
+            : CatalogState.countBytes(state.retained().holds().streamParts().toList());
+    return heldBytes + sumFreeBytes(
         state,
         node ->
             node.health() == NodeHealth.DISK_FULL

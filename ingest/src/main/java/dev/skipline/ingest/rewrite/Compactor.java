@@ -285,6 +285,8 @@ public final class Compactor {
             Lists.transform(
                 sources, part -> new DayKey(tableId, part.projectionId(), part.day())))) {
           job.throttleTasks(purgeSlots);
+        } else {
+          job.avoidLoadReserve();
         }
         List<Part> merged = plan.buildParts(job, lease.getState(), context);
         if (holdsAny(sources, catalog.getCachedState().collectReservedLoads(tableId))) {

@@ -154,6 +154,9 @@ public final class LoadWorker implements AutoCloseable {
           .computeIfAbsent(writeId, _ -> new WorkerSession(store.getTemporaryDirectory(), request))
           .renew(request);
     }
+    if (request.isDeferrable()) {
+      getSession(writeId).checkDiskSpace();
+    }
     return new Capacity(THREAD_COUNT, MEMORY_BYTES, store.getUsableBytes());
   }
 

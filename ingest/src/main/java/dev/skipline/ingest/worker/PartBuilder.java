@@ -162,6 +162,9 @@ final class PartBuilder {
     while (true) {
       recovery.replaceStalledNodes();
       List<StorageNodeInfo> replicas = job.chooseReplicas(group.taskWeight(), bucket);
+      if (!job.checkReplicaSpace(replicas)) {
+        continue;
+      }
       StorageNodeInfo builder =
           job.acquireNode(replicas.stream().filter(node -> !node.equals(slowBuilder)).toList());
       if (builder == null) {

@@ -251,13 +251,13 @@ public final class StoredShuffle {
         reason = ": " + failure.getMessage();
       }
     }
+    String problem =
+        replicas.stream().anyMatch(job::hasFullDisk)
+            ? " has the disk space to rewrite it"
+            : " can be read (see system.missing_files)";
     throw new UnreadableFileException(
         job.createShortageError(
-            "no replica of segment "
-                + segment.file().id()
-                + " can be read (see system.missing_files)"
-                + reason,
-            replicas));
+            "no replica of segment " + segment.file().id() + problem + reason, replicas));
   }
 
   /** Releases {@code node}. */

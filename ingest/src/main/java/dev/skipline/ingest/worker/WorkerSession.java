@@ -40,17 +40,20 @@ final class WorkerSession implements AutoCloseable {
   /** Only the builds of learned data have a CPU limit. */
   private final boolean isLearning;
 
+  private final boolean isDeferrable;
+
   // Guarded by this.
   private final Queue<RunFile> idleRunFiles = new ArrayDeque<>();
   private int runFileCount;
   private boolean isClosed;
 
   WorkerSession(Path temporaryDirectory, long writeId) {
-    this(temporaryDirectory, new WriteProtocol.Session(writeId, 0, false));
+    this(temporaryDirectory, new WriteProtocol.Session(writeId, 0, false, false));
   }
 
   WorkerSession(Path temporaryDirectory, WriteProtocol.Session request) {
     cpuLimit = new CpuLimit(request.maxCpuNanos(), cancellation);
+    isDeferrable = request.isDeferrable();
     isLearning = request.maxCpuNanos() > 0;
     try {
       directory = Files.createTempDirectory(temporaryDirectory, "write-" + request.writeId() + "-");
@@ -118,7 +121,9 @@ final class WorkerSession implements AutoCloseable {
 
   /** Throws DISK_FULL if the write has reached a {@link LoadReserve} that it must leave. */
   void checkDiskSpace() {
-    if (leavesLoadReserve) {
+    if (isDeferrable) {
+      LoadReserve.checkReserveIntact(directory);
+    } else if (leavesLoadReserve) {
       LoadReserve.checkSpace(directory, diskBytes.get());
     }
   }

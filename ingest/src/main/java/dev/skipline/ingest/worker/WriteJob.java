@@ -132,7 +132,7 @@ public final class WriteJob implements AutoCloseable {
         isBackground ? StallDetector.createTolerant(client) : StallDetector.createPrompt(client);
     uploadPosition = catalog.getCachedState().position();
     write = beginWrite(catalog, tableId);
-    session = new WriteProtocol.Session(write.writeId(), 0, true);
+    session = new WriteProtocol.Session(write.writeId(), 0, true, false);
     nodes = NodeView.of(write.placement(), 0);
     renewer = Thread.startVirtualThread(this::renewSessions);
   }
@@ -178,13 +178,21 @@ public final class WriteJob implements AutoCloseable {
 
   /** Sets {@link WriteProtocol.Session#maxCpuNanos}, before any task starts. */
   public void setCpuLimit(long maxCpuNanos) {
-    session = new WriteProtocol.Session(getWriteId(), maxCpuNanos, session.leavesLoadReserve());
+    session = new WriteProtocol.Session(getWriteId(), maxCpuNanos, session.leavesLoadReserve(), session.isDeferrable());
+  }
+
+  /**
+   * Keeps a write that can wait, however small, out of the disk space that is reserved for loads.
+   * Call it before any task starts.
+   */
+  public void avoidLoadReserve() {
+    session = new WriteProtocol.Session(getWriteId(), session.maxCpuNanos(), true, true);
   }
 
   /** Lets the write use the disk space that is reserved for loads. */
   public void allowLoadReserve() {
     if (session.leavesLoadReserve()) {
-      session = new WriteProtocol.Session(getWriteId(), session.maxCpuNanos(), false);
+      session = new WriteProtocol.Session(getWriteId(), session.maxCpuNanos(), false, false);
       notifyNodes(WriteProtocol.RENEW);
     }
   }
@@ -247,18 +255,7 @@ public final class WriteJob implements AutoCloseable {
         node != null;
         node = reserveNode(candidates)) {
       try {
-        checkOpen();
-        if (capacities.containsKey(node.id())) {
-          return node;
-        }
-        Capacity capacity =
-            awaitCall(
-                client.call(node.address(), WriteProtocol.RENEW, session, RENEWAL_INTERVAL),
-                List.of(node.address()));
-        if (capacity.usableDiskBytes() < MIN_USABLE_DISK_BYTES) {
-          throw new SqlException(SqlState.DISK_FULL, "its disk is full");
-        }
-        recordCapacity(node, capacity);
+        openSession(node);
         return node;
       } catch (SqlException failure) {
         releaseNode(node);
@@ -267,6 +264,41 @@ public final class WriteJob implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  private void openSession(StorageNodeInfo node) {
+    checkOpen();
+    if (!capacities.containsKey(node.id())) {
+      Capacity capacity =
+          awaitCall(
+              client.call(node.address(), WriteProtocol.RENEW, session, RENEWAL_INTERVAL),
+              List.of(node.address()));
+      if (capacity.usableDiskBytes() < MIN_USABLE_DISK_BYTES) {
+        throw new SqlException(SqlState.DISK_FULL, "its disk is full");
+      }
+      recordCapacity(node, capacity);
+    }
+  }
+
+  /**
+   * Returns false after it has excluded one of the {@code replicas} of a deferrable write. A node
+   * checks its reserve only for a session, and such a write may end before each node has built.
+   */
+  boolean checkReplicaSpace(List<StorageNodeInfo> replicas) {
+    if (!session.isDeferrable()) {
+      return true;
+    }
+    for (StorageNodeInfo node : replicas) {
+      try {
+        contactedNodes.add(node.address());
+        openSession(node);
+      } catch (SqlException failure) {
+        checkOpen();
+        excludeNode(new NodeFailure(node.id(), failure.getState(), failure.getMessage()));
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Like {@link #acquireNode} for all writable nodes, but throws if all have failed. */
@@ -558,7 +590,7 @@ public final class WriteJob implements AutoCloseable {
     return createNodeError(reason, candidates.stream().anyMatch(this::hasFullDisk));
   }
 
-  private boolean hasFullDisk(StorageNodeInfo node) {
+  boolean hasFullDisk(StorageNodeInfo node) {
     NodeFailure failure = failures.get(node.id());
     return failure == null
         ? node.health() == NodeHealth.DISK_FULL

@@ -101,9 +101,10 @@ public final class WriteProtocol {
    *     CONFIGURATION_LIMIT_EXCEEDED}; 0 for no limit
    * @param leavesLoadReserve whether its tasks fail with {@code DISK_FULL} rather than use the disk
    *     space that is reserved for loads
+   * @param isDeferrable whether even a small write leaves that space
    */
   public record Session(
-      long writeId, long maxCpuNanos, @Tag(Tag.FIRST_HINT) boolean leavesLoadReserve) {}
+      long writeId, long maxCpuNanos, @Tag(Tag.FIRST_HINT) boolean leavesLoadReserve, boolean isDeferrable) {}
 
   /** What a node devotes to all writes together. */
   public record Capacity(int threadCount, long memoryBytes, long usableDiskBytes) {}
