@@ -1,7 +1,7 @@
 package dev.skipline.engine.exchange;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -123,14 +123,16 @@ class TaskOutputTest {
         TaskOutput output =
             new TaskOutput(new OutputSpace(new SpillSpace(directory, 1), 0), memory, 0)) {
       var context = new OperatorContext(memory, new Cancellation(), SpillSpace.NONE, Map.of());
-      assertThatThrownBy(() -> {
-            for (Batch batch : fixture.batches) {
-              try (var writer =
-                  new OutputWriter(output, fixture.columns, new Partitioning.Single(), context)) {
-                writer.writeAll(BatchCursor.of(List.of(batch)));
-              }
-            }
-          })
+      assertThatThrownBy(
+              () -> {
+                for (Batch batch : fixture.batches) {
+                  try (var writer =
+                      new OutputWriter(
+                          output, fixture.columns, new Partitioning.Single(), context)) {
+                    writer.writeAll(BatchCursor.of(List.of(batch)));
+                  }
+                }
+              })
           .hasMessageContaining("spill quota");
     }
   }

@@ -47,14 +47,15 @@ final class DiskCapacities {
         isAnyDiskFull
             ? 0
             : CatalogState.countBytes(state.retained().holds().streamParts().toList());
-    return heldBytes + sumFreeBytes(
-        state,
-        node ->
-            node.health() == NodeHealth.DISK_FULL
-                ? node.capacityBytes()
-                : Math.max(
-                    maximums.getOrDefault(node.id(), 0L),
-                    previousMaximums.getOrDefault(node.id(), 0L)));
+    return heldBytes
+        + sumFreeBytes(
+            state,
+            node ->
+                node.health() == NodeHealth.DISK_FULL
+                    ? node.capacityBytes()
+                    : Math.max(
+                        maximums.getOrDefault(node.id(), 0L),
+                        previousMaximums.getOrDefault(node.id(), 0L)));
   }
 
   private void recordCapacities(CatalogState state) {

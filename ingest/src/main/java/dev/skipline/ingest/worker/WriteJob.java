@@ -178,7 +178,9 @@ public final class WriteJob implements AutoCloseable {
 
   /** Sets {@link WriteProtocol.Session#maxCpuNanos}, before any task starts. */
   public void setCpuLimit(long maxCpuNanos) {
-    session = new WriteProtocol.Session(getWriteId(), maxCpuNanos, session.leavesLoadReserve(), session.isDeferrable());
+    session =
+        new WriteProtocol.Session(
+            getWriteId(), maxCpuNanos, session.leavesLoadReserve(), session.isDeferrable());
   }
 
   /**

@@ -104,7 +104,10 @@ public final class WriteProtocol {
    * @param isDeferrable whether even a small write leaves that space
    */
   public record Session(
-      long writeId, long maxCpuNanos, @Tag(Tag.FIRST_HINT) boolean leavesLoadReserve, boolean isDeferrable) {}
+      long writeId,
+      long maxCpuNanos,
+      @Tag(Tag.FIRST_HINT) boolean leavesLoadReserve,
+      boolean isDeferrable) {}
 
   /** What a node devotes to all writes together. */
   public record Capacity(int threadCount, long memoryBytes, long usableDiskBytes) {}
