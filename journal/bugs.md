@@ -318,3 +318,5 @@ These later rows replace earlier ones of the same ID.
 | V14 (atomic batch) | [no fix is possible](bugs/V14-load-settings-outlive-failure.md) | RequestOutcomeTest (expected failure) | none | |
 | V33 | [fixed](bugs/V33-repair-skips-replaced-files.md) | `KnownFaultTest.repairCopiesReplacedFileOfOpenSnapshot`, `PartRelocationTest` | passes | a new field in the catalog's snapshot; repair copies more |
 | N405 | [fixed](bugs/N405-hung-reads-block-loads.md) | `KnownFaultTest.nodeWhoseReadsHangIsNotReady`, `HungDiskTest` | not rerun | a probe reads one block in 5 s |
+| N473 | [fixed](bugs/N473-old-broker-outlives-finalize.md) | RpcTest (seen failing) | the tester's passes | |
+| N474 | [fixed; the cause is inferred](bugs/N474-stale-ping-moves-leader.md) | ConnectivityMonitorTest (failed 1 of 150) | none | a change of leader up to 2 s later |

@@ -86,3 +86,26 @@ Afterwards 90 answers equalled full scans.
 | A cold start | Without learned data, 600 queries/s need more CPU than the nodes have, and waiting long statements hold the clients' connections. | 274 storage CPU ms an answer, of 200 available; 23,388 of 50,870 failures found no connection, in the first pass |
 | 1,800 queries/s | The blend's CPU per query | 120 cores afford 67 ms. The first pass used 144 to 163 at 600 queries/s, with builds. |
 | The costliest 1% | Distinct counts of numbers and per-key groupings gained little. | No gain, and 1.0 to 1.5 times |
+
+## The table again: 9ec51f9e, the held-back templates
+
+The same machines, with 16 days (768M rows) instead of 40, so that they fit disks of 7.8 GB that can lose power. It is therefore easier than the passes above, and learned data filled its budget, 15 GB a replica. Each row is one run.
+
+| Queries/s | Short: failed; p99 | Long: failed; p99 |
+|---|---|---|
+| 600 from nothing learned, per 30 s | 18%, 1.4%, 4 of 12,700, then none; 17 s, 14 s, 528 ms, then at most 233 ms | 64%, 32%, 7.5%, then none; 4.2 s in the fourth window |
+| 600, after five minutes | 0 of 38,109; 151 ms | 0 of 15,939; 383 ms |
+| 1,800, for 45 s | 2 of 57,186; 461 ms | 472 of 23,953 |
+
+The last 40,000 statements of a run, by the product's own figures. The limit is a statement's bytes at an assumed 5 GB/s a core. At 600 queries/s the median took 13 ms, 90% took up to 54 ms, and 99% up to 237 ms.
+
+| Statements | Mean ms | Of which | Storage CPU ms | Limit |
+|---|---|---|---|---|
+| 600/s: all | 28 | Nodes 8, network 8, broker 5, an identical statement 4 | 54 | 8.2 |
+| The fastest 90% | 15 | Network 6, nodes 3, broker 3, an identical statement 2, catalog 1 | 13 | 2.8 |
+| The slowest 1% | 582 | Nodes 285, broker 118, an identical statement 102, node queues 41 | 1,795 | 85 |
+| The costliest 1% | 405 | Nodes 284, broker 51, node queues 37 | 2,352 | 183 |
+| 1,800/s: the fastest 90% | 58 | Network 21, node queues 11, nodes 8 | 14 | 2.7 |
+| The slowest 1% | 14,175 | Node queues 7,970, an identical statement 5,961 | 895 | 85 |
+
+At 600 queries/s the last were last because they had more work: the costliest 1% took 44% of the CPU, at 13 times their limit. At 1,800 they waited for cores. The nodes then used 3.0 of 4 cores, and the busiest 1.04 times the mean.
