@@ -11,5 +11,5 @@ Found by a model, as a tester of clients.
 - **Not chosen.** Dividing the rows at each live savepoint when they are built. pgjdbc releases none, so that gives a load per statement again.
 - **Cost.** The saved rows count toward the session's memory until no savepoint is left. Beyond a quarter of it, each savepoint ends a load again; a model, as a tester, exhausted it before that limit existed. An error of their load appears at `COMMIT` instead of at the next savepoint.
 - **Still a limit.** Each `COPY` or `INSERT … SELECT` between savepoints is a load. With a load ID, a failed `INSERT` of a query, or a later batch of a long `VALUES` list, fails the whole transaction.
-- **Tests.** In `RequestOutcomeTest`: `loadWithIdContinuesAfterRefusedRow`; `savepointsOfDriverDoNotSplitLoad`, which was the expected failure and now has 1,100 statements; and the seeded `rollbackKeepsExactlyTheRowsBeforeItsSavepoint`. `autosaveCannotCommitWithoutInsertWhoseLoadFailed` now inserts by a query, so that its savepoint still fails.
+- **Tests.** In `RequestOutcomeTest`: `loadWithIdContinuesAfterRefusedRow`; `savepointsOfDriverDoNotSplitLoad`, which was the expected failure and now has 1,100 statements; `rowsAfterASavepointDoNotExhaustTheSessionMemory`; and the seeded `rollbackKeepsExactlyTheRowsBeforeItsSavepoint`. `autosaveCannotCommitWithoutInsertWhoseLoadFailed` now inserts by a query, so that its savepoint still fails.
 - **Case.** The tester's `odbc_commit_succeeds_without_acknowledged_rows`

@@ -7,4 +7,4 @@ Found by a model, as a tester, with the real driver.
 - **Fix.** If a savepoint with that driver's name fails, the broker refuses the next `ROLLBACK`, which is the driver's. The transaction stays failed until the application's `rollback()`, or its `commit()`, which reports `25P02`. Such a savepoint also runs before a syntax error.
 - **What failed.** Ending the connection. The driver then considers no transaction open, and `commit()` succeeds without a message.
 - **Tests.** `test_odbc_cannot_continue_after_failed_savepoint` and `test_odbc_keeps_rows_after_syntax_error` in `test_drivers.py`
-- **Case.** The tester's `odbc_commit_succeeds_after_failed_savepoint`
+- **Case.** The tester's `odbc_commit_succeeds_after_failed_savepoint` passes.

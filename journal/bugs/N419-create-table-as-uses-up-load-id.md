@@ -8,4 +8,4 @@ Found by a model, as a tester.
 - **What failed.** The first fix gave it the ID and left it set. A model, as a tester, showed that a following `INSERT` that replaces its own ID then removed the created rows.
 - **Test.** `RequestOutcomeTest.createTableAsLeavesTheLoadSettingsToTheNextLoad`
 - **Cost.** Its load has a generated ID. To name it, create the table and then insert.
-- **Case.** The tester's `create_table_as_uses_up_load_settings`
+- **Case.** The tester's `create_table_as_uses_up_load_settings` and `insert_replaces_rows_of_create_table_as` pass. The tests were not run without the fix.

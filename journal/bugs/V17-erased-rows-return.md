@@ -112,7 +112,7 @@ A model that tested this fix found two gaps, which the tests now have. Local tim
 which missed two tables that alternate.
 
 **Tests.** In `RevivalTest`: `retryDoublesNoRowOfACopyOfManyLoads` (the former expected failure), `copyWithUnknownIdsRefusesEveryIdInItsDays`, `retryDoublesNoRowOfACopyThatMovesTimesBack`,
-`overwriteRevivesNoRowOfACopyThatFiltersLoadsAndShiftsTimes` and `copyRefusesTheDaysOfExpiredLoadRecords`.
+`overwriteRevivesNoRowOfACopyThatFiltersLoadsAndShiftsTimes` and `copyRefusesTheDaysOfExpiredLoadRecords`. Only the first was seen to fail. The testers' three scripts failed, and now pass.
 
 **Cost.** Up to 512 KiB more per pair of tables. A copy with unknown IDs refuses new IDs in its days; `COPY` without an ID and overwrites still work. A cast or `UNION ALL` counts as a change of times.
 

@@ -38,6 +38,7 @@ although a `DELETE` replaces other parts of the day. Retention ignored reservati
 Without the field, old entries would replay differently, and the commits that isolate reserved loads would be refused too.
 
 **Tests.** `CatalogStateTest.violatedInvariantIsNotReportedAsConflict` extends the expected failure, and `backgroundCommitYieldsToAReservationInItsDay` has the race.
+`backgroundBuildYieldsToAReservationInItsDay` has the rebuild. The race with compaction was derived from the code, and these tests were not run without the fix.
 In `ConflictTest`, `sessionThatRunsAloneNeverConflicts` is seeded, and `retentionWaitsForAnUncommittedDelete` has retention.
 The other seeded tests accept only listed errors of a lone session, and none lists `40001`.
 

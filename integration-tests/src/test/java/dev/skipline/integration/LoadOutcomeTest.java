@@ -422,7 +422,10 @@ class LoadOutcomeTest {
       while (!build.isDone() && TestCluster.queryRows(connection, validity).isEmpty()) {
         Thread.sleep(5);
       }
-      executeSql(connection, "ALTER TABLE reclustered SET (cluster_by = 'tower')");
+      // The index is replaced although the columns end as they began.
+      executeSql(
+          connection,
+          "ALTER TABLE reclustered SET (cluster_by = 'tower'); ALTER TABLE reclustered SET (cluster_by = '')");
     }
     assertThat(build.join()).isEqualTo(SUCCESS);
     cluster.waitUntilResult(validity, "t");

@@ -153,6 +153,16 @@ class CatalogStateTest {
     assertThat(listParts(BASE)).hasSize(2);
   }
 
+  @Test
+  void backgroundBuildYieldsToAReservationInItsDay() {
+    long load = commitLoad("a", BASE);
+    createIndex();
+    catalog.submitCommand(new CatalogCommand.RaiseFeatureLevel(RowConflicts.FEATURE_LEVEL));
+    Commit build = prepareRewrite(List.of(), INDEX, 10, load).withYield(catalog.getState());
+    catalog.submitCommand(new CatalogCommand.ReserveLoads(catalog.beginWrite(), List.of(load), false));
+    assertRejected(build, "yields");
+  }
+
   private SqlException getRejection(Commit commit) {
     return catchThrowableOfType(SqlException.class, () -> catalog.submitCommand(commit));
   }

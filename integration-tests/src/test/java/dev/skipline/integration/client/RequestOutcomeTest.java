@@ -209,6 +209,31 @@ class RequestOutcomeTest {
   }
 
   @Test
+  void discardKeepsTheIsolationLevelOfTheNextBlock() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("SET default_transaction_isolation = 'repeatable read'");
+      client.runQuery("CREATE TEMP TABLE scratch (id integer)");
+      assertThat(client.runQuery("DISCARD TEMP; BEGIN; INSERT INTO outcome_log VALUES (1)"))
+          .endsWith("E:0A000 Z:E");
+    }
+  }
+
+  /** The rows exceed the session's memory, which is a quarter of the broker's heap. */
+  @Test
+  void rowsAfterASavepointDoNotExhaustTheSessionMemory() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "BEGIN; SAVEPOINT first");
+      for (int id = 0; id < 220; id++) {
+        executeSql(
+            connection,
+            "SAVEPOINT s; INSERT INTO outcome_rows VALUES (%d, repeat('x', 1000000)); RELEASE s".formatted(id));
+      }
+      executeSql(connection, "COMMIT");
+    }
+    assertThat(cluster.queryRows("SELECT count(*) FROM outcome_rows")).containsExactly("220");
+  }
+
+  @Test
   void loadConflictsWithTheReplacementOfItsTable() throws Exception {
     try (Connection connection = cluster.connect()) {
       executeSql(connection, "BEGIN; INSERT INTO outcome_log VALUES (1)");
