@@ -25,6 +25,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -163,8 +168,81 @@ class ErasureTest {
     }
   }
 
+  /**
+   * Two sessions delete without a pause, so the day is always reserved and each merge is outdated.
+   */
   @Test
   @Order(4)
+  void erasuresAndIndexBuildsFinishBesideContinuousDeletes() throws Exception {
+    createCalls("busy");
+    cluster.executeSql("CREATE INDEX ON busy (number)");
+    // Each row has an equal one, and the rows of a tower are in both loads.
+    String insertion =
+        "INSERT INTO busy SELECT date '2027-01-01', '+3569' || (1000000 + n / 2), n / 2 % 5000 FROM generate_series(0, 199999) AS n";
+    cluster.executeSql(insertion);
+    cluster.executeSql(insertion);
+    List<String> erasedNumbers = List.of("+35600000001", "+35600000002", "+35600000003");
+    for (String number : erasedNumbers) {
+      cluster.executeSql(
+          "INSERT INTO busy VALUES ('2027-01-01', '%s', -1), ('2027-01-01', 'kept', -1)"
+              .formatted(number));
+    }
+    List<String> erasures =
+        Stream.concat(Stream.of("+35691004999"), erasedNumbers.stream())
+            .map("DELETE FROM busy WHERE number = '%s' WITH PURGE"::formatted)
+            .toList();
+    AtomicInteger nextTower = new AtomicInteger();
+    AtomicBoolean isStopped = new AtomicBoolean();
+    Callable<Void> deleteTowers =
+        () -> {
+          // The later erasures commit while the purge of the first runs.
+          for (String erasure : erasures) {
+            cluster.executeSql(erasure);
+          }
+          while (!isStopped.get()) {
+            cluster.executeSql("DELETE FROM busy WHERE tower = " + nextTower.getAndIncrement());
+          }
+          return null;
+        };
+    Callable<Void> deleteNothing =
+        () -> {
+          while (!isStopped.get()) {
+            cluster.executeSql("DELETE FROM busy WHERE tower % 2 = 3");
+          }
+          return null;
+        };
+    try (var executor = Executors.newFixedThreadPool(2)) {
+      var deleters = List.of(executor.submit(deleteTowers), executor.submit(deleteNothing));
+      try {
+        cluster.waitUntilResult(
+            "SELECT count(*) FROM system.erasures WHERE table_name = 'busy' AND state = 'complete'",
+            "4");
+        cluster.executeSql("CREATE INDEX ON busy (tower)");
+      } finally {
+        isStopped.set(true);
+      }
+      for (var deleter : deleters) {
+        deleter.get();
+      }
+    }
+
+    int towerCount = nextTower.get();
+    assertThat(cluster.queryRows("SELECT count(*), min(tower) FROM busy WHERE tower >= 0"))
+        .containsExactly(400_000 - 4 - 80 * towerCount + "|" + towerCount);
+    for (int tower : List.of(0, towerCount / 2, towerCount - 1, towerCount)) {
+      assertThat(
+              cluster.queryRows(
+                  "SELECT count(*) FROM busy WHERE number = '+3569" + (1_005_000 + tower) + "'"))
+          .containsExactly(tower < towerCount ? "0" : "4");
+    }
+    assertThat(findTraces("+35691004999")).isEmpty();
+    for (String number : erasedNumbers) {
+      assertThat(findTraces(number)).isEmpty();
+    }
+  }
+
+  @Test
+  @Order(5)
   void waitsForLaterRemovalsAndDeadBrokersAndDropsLearnedLiterals() throws Exception {
     createCalls("dropped");
     loadCalls("dropped", "first");
@@ -221,13 +299,13 @@ class ErasureTest {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void leavesNoLiteralOfALearnedQueryInTheCatalogHistory() throws Exception {
     assertThat(findTraces(RULE_LITERAL)).allMatch(file -> file.contains("/query-log/"));
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   @ExpectedFailure("E1")
   void leavesNoLiteralOfARollupOfAnEarlierReleaseInTheCatalogHistory() throws Exception {
     assertThat(findTraces(LEGACY_LITERAL)).allMatch(file -> file.contains("/query-log/"));

@@ -192,7 +192,8 @@ final class CommitEditor {
             .filter(part -> !table.isLearned(part.projectionId()))
             .map(Part::day)
             .collect(Collectors.toSet());
-    if (PendingWrite.isAnyDayReserved(editor.previous, commit.tableId(), days, commit.writeId())) {
+    if (PendingWrite.collectReservingWrites(editor.previous, commit.tableId(), days).stream()
+        .anyMatch(writeId -> writeId != commit.writeId())) {
       throw SqlException.of(
           SqlState.SERIALIZATION_FAILURE,
           "write %d yields to a transaction that removes or restores rows of its days",

@@ -1,15 +1,20 @@
 package dev.skipline.catalog.state;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reservedLoadNumbers the loads that it will remove, whose days compaction leaves alone
  * @param turnPosition when it became ready to remove them, or 0. Writes whose loads share a day
- *     commit in this order.
+ *     commit in this order. One with a turn and without loads makes new DELETEs wait.
  * @param pieces the parts of a commit that is too large for one entry
  * @param outcome the result of the load to which it passed its rows. It is set at most once.
  * @param restore null unless it restores a backup
@@ -44,22 +49,31 @@ public record PendingWrite(
                 write.restore));
   }
 
-  /** Returns whether a write other than {@code writeId} has reserved a load of {@code days}. */
-  public static boolean isAnyDayReserved(
-      CatalogState state, long tableId, Collection<Integer> days, long writeId) {
-    Set<Long> loadNumbers = new HashSet<>();
-    state
-        .pendingWrites()
-        .forEach((otherId, write) -> {
-          if (otherId != writeId && Objects.equals(state.openWrites().get(otherId), tableId)) {
-            loadNumbers.addAll(write.reservedLoadNumbers());
-          }
+  /** Returns the IDs of the table's pending writes that satisfy {@code filter}. */
+  public static Set<Long> collectWriteIds(
+      CatalogState state, long tableId, Predicate<PendingWrite> filter) {
+    return state.pendingWrites().entrySet().stream()
+        .filter(write ->
+            Objects.equals(state.openWrites().get(write.getKey()), tableId)
+                && filter.test(write.getValue()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the IDs of the writes that have reserved a load of {@code days}. */
+  public static Set<Long> collectReservingWrites(
+      CatalogState state, long tableId, Collection<Integer> days) {
+    Supplier<Set<Long>> dayLoads =
+        Suppliers.memoize(() -> {
+          PartSet parts = state.getTable(tableId).getParts(Projection.BASE_ID);
+          return Part.collectLoadNumbers(
+              days.stream().flatMap(day -> parts.getDayParts(day).stream()).toList());
         });
-    PartSet parts = state.getTable(tableId).getParts(Projection.BASE_ID);
-    return !loadNumbers.isEmpty()
-        && days.stream()
-            .flatMap(day -> parts.getDayParts(day).stream())
-            .anyMatch(part -> part.loadNumbers().stream().anyMatch(loadNumbers::contains));
+    return collectWriteIds(
+        state,
+        tableId,
+        write ->
+            write.reservedLoadNumbers.stream().anyMatch(load -> dayLoads.get().contains(load)));
   }
 
   static void stageParts(StateEditor editor, CatalogCommand.StageParts piece) {

@@ -14,6 +14,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Column;
+import dev.skipline.ingest.rewrite.DeletionBarrier;
 import dev.skipline.ingest.rewrite.RowDeleter;
 import dev.skipline.ingest.worker.NodeSlots;
 import dev.skipline.ingest.worker.WriteJob;
@@ -37,6 +38,13 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
       // Like any build of learned parts, their correction avoids slow nodes.
       job.shareSlots(new NodeSlots(), 0);
     }
+    DeletionBarrier.awaitBarriers(catalog, job.getSchema().id(), context);
+    try (DeletionBarrier barrier = new DeletionBarrier(catalog, job.getSchema().id())) {
+      return commitWithRetries(barrier);
+    }
+  }
+
+  private long commitWithRetries(DeletionBarrier barrier) {
     for (int attempt = 1; ; attempt++) {
       reserveLoads();
       try (CatalogLease lease = catalog.readState()) {
@@ -57,6 +65,7 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
           if (attempt == MAX_ATTEMPTS) {
             throw failure;
           }
+          barrier.recordConflict();
         }
       }
     }
@@ -66,7 +75,7 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
     return commit == null ? 0 : requireNonNull(commit.deletion()).countRows();
   }
 
-  /** Stops the compaction of the parts that may lose rows, until the transaction ends. */
+  /** Keeps merges of the parts that may lose rows from committing, until the transaction ends. */
   private void reserveLoads() {
     List<Part> parts =
         RowDeleter.findCandidates(

@@ -19,6 +19,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.formats.RowExtent;
+import dev.skipline.ingest.rewrite.DeletionBarrier;
 import dev.skipline.ingest.rewrite.RangeRewriter;
 import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.ingest.rewrite.RewritePlan;
@@ -242,6 +243,13 @@ final class LoadCommitter {
   }
 
   private long commitWithRetries(Function<CatalogState, Commit> prepareCommit) {
+    try (DeletionBarrier barrier = new DeletionBarrier(catalog, job.getSchema().id())) {
+      return commitWithRetries(prepareCommit, barrier);
+    }
+  }
+
+  private long commitWithRetries(
+      Function<CatalogState, Commit> prepareCommit, DeletionBarrier barrier) {
     for (int attempt = 1; ; attempt++) {
       try (CatalogLease lease = catalog.readState()) {
         Commit commit = prepareCommit.apply(lease.getState()).withRowRevisions(lease.getState());
@@ -254,6 +262,7 @@ final class LoadCommitter {
             throw failure;
           }
           LOGGER.info("Write {} is prepared again: {}", job.getWriteId(), failure.getMessage());
+          barrier.recordConflict();
         }
       }
     }

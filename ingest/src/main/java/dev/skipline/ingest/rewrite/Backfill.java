@@ -41,6 +41,19 @@ public final class Backfill {
         catalog.getCachedState().getTable(tableId).getParts(Projection.BASE_ID).getRowCount();
     context.getRowReadLimit().addAcceptedRows(rowCount);
     context.getStatistics().addCount(QueryStatistics.Counter.ROWS_READ, rowCount);
+    try (DeletionBarrier barrier = new DeletionBarrier(catalog, tableId)) {
+      commitSteps(catalog, client, tableId, projectionId, throwsRollupError, barrier, context);
+    }
+  }
+
+  private static void commitSteps(
+      Catalog catalog,
+      RpcClient client,
+      long tableId,
+      int projectionId,
+      boolean throwsRollupError,
+      DeletionBarrier barrier,
+      QueryContext context) {
     int failureCount = 0;
     while (true) {
       try (CatalogLease lease = catalog.readState()) {
@@ -77,10 +90,12 @@ public final class Backfill {
             job.commitWrite(commit, context);
           } catch (SqlException failure) {
             CommitConflicts.checkRetryable(failure, commit, lease.getState());
+            barrier.recordConflict();
             throw failure;
           }
         }
         failureCount = 0;
+        barrier.close();
       } catch (SqlException failure) {
         if (!isTransient(failure) || ++failureCount == MAX_CONSECUTIVE_FAILURES) {
           throw failure;

@@ -1,25 +1,20 @@
 package dev.skipline.ingest.rewrite;
 
-import com.google.common.collect.Lists;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
 import dev.skipline.catalog.placement.BucketCountPolicy;
-import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.catalog.state.Commit;
-import dev.skipline.catalog.state.PartReference;
+import dev.skipline.catalog.state.PendingWrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.ingest.BackgroundSteps;
 import dev.skipline.ingest.worker.NodeSlots;
-import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,15 +30,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.Stream;
 
 /**
  * Starts merges as independent jobs, each with its own commit, so that a slow or failed node delays
  * only the jobs that use it. One thread calls it.
  */
 public final class Compactor {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
   private static final int NODES_PER_JOB = 4;
   private static final int MIN_JOB_COUNT = 2;
@@ -57,17 +50,23 @@ public final class Compactor {
   record DayKey(long tableId, int projectionId, int day) {}
 
   /**
-   * When this leader first saw the day with its current number of base rows.
+   * When this leader last saw a load add rows to a day.
    *
+   * @param rowCount includes the hidden rows, so that a DELETE does not look like a load
    * @param minIntervalNanos the shortest time between two of the {@code changeCount} changes
    */
   private record DayActivity(
-      long rowCount, long changeNanos, int changeCount, long minIntervalNanos) {
-    DayActivity recordRowCount(long newRowCount, long nowNanos) {
-      return newRowCount == rowCount
-          ? this
+      long rowCount,
+      long lastLoadNumber,
+      long changeNanos,
+      int changeCount,
+      long minIntervalNanos) {
+    DayActivity recordRows(long newRowCount, long newLastLoadNumber, long nowNanos) {
+      return newRowCount <= rowCount && newLastLoadNumber <= lastLoadNumber
+          ? new DayActivity(newRowCount, lastLoadNumber, changeNanos, changeCount, minIntervalNanos)
           : new DayActivity(
               newRowCount,
+              newLastLoadNumber,
               nowNanos,
               changeCount + 1,
               Math.min(minIntervalNanos, nowNanos - changeNanos));
@@ -93,6 +92,10 @@ public final class Compactor {
   /** Consecutive failures. Such a day is retried alone, so that it cannot fail other days again. */
   private final Map<DayKey, Integer> failureCounts = new ConcurrentHashMap<>();
 
+  /** Consecutive merges that were built in vain, since their sources changed too much. */
+  private final Map<DayKey, Integer> conflictCounts = new ConcurrentHashMap<>();
+
+  private final ReservationQueue<DayKey> reservations = new ReservationQueue<>();
   private Map<DayKey, DayActivity> activities = new HashMap<>();
 
   Compactor(CatalogClient catalog, RpcClient client, QueryContext context) {
@@ -118,16 +121,20 @@ public final class Compactor {
       // Small merges of one table share a job, and thus its catalog entries.
       long tableId = merges.firstKey().tableId;
       RewritePlan plan = new RewritePlan();
-      List<DayKey> days = new ArrayList<>();
+      DayKey firstDay = merges.firstKey();
+      Map<DayKey, List<Part>> sourcesByDay = new HashMap<>();
       do {
-        days.add(merges.firstKey());
-        plan.mergeParts(merges.pollFirstEntry().getValue());
+        Map.Entry<DayKey, List<Part>> merge = merges.pollFirstEntry();
+        sourcesByDay.put(merge.getKey(), merge.getValue());
+        plan.mergeParts(merge.getValue());
       } while (!merges.isEmpty()
           && !plan.isFull(1)
-          && canShareJob(state.getTable(tableId), days.getFirst(), merges.firstKey()));
-      claimedDays.addAll(days);
+          && canShareJob(state.getTable(tableId), firstDay, merges.firstKey()));
+      boolean isPurge =
+          !Collections.disjoint(groupErasedParts(state, tableId).keySet(), sourcesByDay.keySet());
+      claimedDays.addAll(sourcesByDay.keySet());
       runningJobCount.incrementAndGet();
-      Thread.startVirtualThread(() -> runJob(tableId, plan, days));
+      Thread.startVirtualThread(() -> runJob(firstDay, sourcesByDay, isPurge));
     }
   }
 
@@ -146,8 +153,12 @@ public final class Compactor {
   private boolean canShareJob(Table table, DayKey first, DayKey second) {
     return first.tableId == second.tableId
         && table.isLearned(first.projectionId) == table.isLearned(second.projectionId)
-        && !failureCounts.containsKey(first)
-        && !failureCounts.containsKey(second);
+        && Stream.of(first, second)
+            .noneMatch(day -> failureCounts.containsKey(day) || blocksDeletes(day));
+  }
+
+  private boolean blocksDeletes(DayKey day) {
+    return conflictCounts.getOrDefault(day, 0) >= DeletionBarrier.MAX_CONFLICT_COUNT;
   }
 
   /** Indexes and rollups are cheap to merge and come first; most queries read the newest days. */
@@ -169,7 +180,15 @@ public final class Compactor {
         .keySet()
         .removeIf(
             key -> !activities.containsKey(new DayKey(key.tableId, Projection.BASE_ID, key.day)));
+    conflictCounts.keySet().removeIf(key -> !merges.containsKey(key) && !claimedDays.contains(key));
     claimedDays.forEach(merges::remove);
+    // A removal of loads would fail the merge.
+    merges
+        .keySet()
+        .removeIf(key ->
+            reservations.isBlocked(
+                key, PendingWrite.collectReservingWrites(state, key.tableId, List.of(key.day))));
+    reservations.removeClosedWrites(state.openWrites().keySet());
     return merges;
   }
 
@@ -178,7 +197,6 @@ public final class Compactor {
     Map<DayKey, List<Part>> merges = new HashMap<>();
     long nowNanos = System.nanoTime();
     long tableId = table.schema().id();
-    Set<Long> reservedLoads = state.collectReservedLoads(tableId);
     Predicate<Part> isMergeable =
         Retention.selectPendingParts(table, parts -> areReadable(parts, state)).negate();
     table
@@ -186,17 +204,21 @@ public final class Compactor {
         .getPartsByDay()
         .forEach((day, baseParts) -> {
           DayKey baseKey = new DayKey(tableId, Projection.BASE_ID, day);
-          long rowCount = baseParts.stream().mapToLong(Part::rowCount).sum();
+          long rowCount =
+              baseParts.stream()
+                  .mapToLong(part -> part.rowCount() + part.getDeletedRowCount())
+                  .sum();
+          long lastLoadNumber =
+              baseParts.stream()
+                  .filter(part -> !part.loadNumbers().isEmpty())
+                  .mapToLong(part -> part.loadNumbers().getLast())
+                  .reduce(0, Math::max);
           DayActivity previous = previousActivities.get(baseKey);
           DayActivity activity =
               previous != null
-                  ? previous.recordRowCount(rowCount, nowNanos)
-                  : new DayActivity(rowCount, nowNanos, 1, Long.MAX_VALUE);
+                  ? previous.recordRows(rowCount, lastLoadNumber, nowNanos)
+                  : new DayActivity(rowCount, lastLoadNumber, nowNanos, 1, Long.MAX_VALUE);
           activities.put(baseKey, activity);
-          // The removal of a load would fail the merge, or the merge the removal.
-          if (holdsAny(baseParts, reservedLoads)) {
-            return;
-          }
           table
               .partsByProjection()
               .forEach((projectionId, parts) -> {
@@ -219,7 +241,7 @@ public final class Compactor {
     }
     groupErasedParts(state, tableId)
         .forEach((key, parts) -> {
-          if (areReadable(parts, state) && !holdsAny(parts, reservedLoads)) {
+          if (areReadable(parts, state)) {
             merges.put(key, parts);
           }
         });
@@ -238,11 +260,6 @@ public final class Compactor {
             Collectors.groupingBy(part -> new DayKey(tableId, part.projectionId(), part.day())));
   }
 
-  private static boolean holdsAny(List<Part> parts, Set<Long> loadNumbers) {
-    return !loadNumbers.isEmpty()
-        && !Collections.disjoint(loadNumbers, Part.collectLoadNumbers(parts));
-  }
-
   /** Returns whether each segment of {@code parts} has a live replica. */
   public static boolean areReadable(List<Part> parts, CatalogState state) {
     return parts.stream()
@@ -250,87 +267,34 @@ public final class Compactor {
         .allMatch(segment -> !state.listLiveReplicas(segment).isEmpty());
   }
 
-  private void runJob(long tableId, RewritePlan plan, List<DayKey> days) {
+  private void runJob(DayKey firstDay, Map<DayKey, List<Part>> sourcesByDay, boolean isPurge) {
+    Set<DayKey> days = sourcesByDay.keySet();
+    Runnable job =
+        () -> {
+          Set<DayKey> conflicts =
+              new MergeJob(catalog, client, firstDay.tableId, sourcesByDay, context)
+                  .runMerges(blocksDeletes(firstDay), isPurge ? purgeSlots : null);
+          days.forEach(day ->
+              conflictCounts.compute(
+                  day,
+                  (_, count) ->
+                      conflicts.contains(day)
+                          ? Integer.valueOf(count == null ? 1 : count + 1)
+                          : null));
+        };
     Duration retryDelay = Duration.ZERO;
     try {
-      if (BackgroundSteps.tryAction(
-          "A compaction of table " + tableId, () -> mergeParts(tableId, plan))) {
+      if (BackgroundSteps.tryAction("A compaction of table " + firstDay.tableId, job)) {
         days.forEach(failureCounts::remove);
       } else {
         days.forEach(day -> failureCounts.merge(day, 1, Integer::sum));
-        retryDelay = FAILURE_DELAY.multipliedBy(failureCounts.getOrDefault(days.getFirst(), 1));
+        retryDelay = FAILURE_DELAY.multipliedBy(failureCounts.getOrDefault(firstDay, 1));
       }
     } finally {
       runningJobCount.decrementAndGet();
       finishedJobs.release();
       CompletableFuture.delayedExecutor(retryDelay.toMillis(), TimeUnit.MILLISECONDS)
           .execute(() -> days.forEach(claimedDays::remove));
-    }
-  }
-
-  private void mergeParts(long tableId, RewritePlan plan) {
-    long startNanos = System.nanoTime();
-    try (CatalogLease lease = catalog.readState()) {
-      // The plan came from a cached state, whose files were not leased.
-      Table table = lease.getState().getTable(tableId);
-      List<Part> sources = plan.getRemovedParts();
-      if (sources.stream().anyMatch(part -> PartReference.of(part).findPart(table) == null)
-          || holdsAny(sources, lease.getState().collectReservedLoads(tableId))) {
-        return;
-      }
-      PlacementInput.checkAcceptsFiles(lease.getState());
-      try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
-        if (!Collections.disjoint(
-            groupErasedParts(lease.getState(), tableId).keySet(),
-            Lists.transform(
-                sources, part -> new DayKey(tableId, part.projectionId(), part.day())))) {
-          job.throttleTasks(purgeSlots);
-        }
-        List<Part> merged = plan.buildParts(job, lease.getState(), context);
-        if (holdsAny(sources, catalog.getCachedState().collectReservedLoads(tableId))) {
-          // A DELETE has begun meanwhile.
-          return;
-        }
-        job.commitWrite(
-            Commit.of(job.getWriteId(), table.schema(), plan.getRemovedParts(), merged)
-                .withRowRevisions(lease.getState())
-                .withYield(lease.getState()),
-            context);
-        logMerges(table, sources, merged, System.nanoTime() - startNanos);
-      }
-    }
-  }
-
-  private static String findName(Table table, int projectionId) {
-    return table
-        .streamProjections()
-        .filter(projection -> projection.id() == projectionId)
-        .map(Projection::name)
-        .findFirst()
-        .orElse("base");
-  }
-
-  /**
-   * The parts of a single load are as they were loaded, so the log gives the write amplification.
-   */
-  private static void logMerges(Table table, List<Part> sources, List<Part> merged, long nanos) {
-    for (Part part : merged) {
-      List<Part> inputs =
-          sources.stream()
-              .filter(source ->
-                  source.projectionId() == part.projectionId() && source.day() == part.day())
-              .toList();
-      List<Part> loaded = inputs.stream().filter(input -> input.loadNumbers().size() == 1).toList();
-      LOGGER.info(
-          "Merged {} parts of table {}, projection {}, with {} new rows and {} new bytes, into {} rows and {} bytes in {} ms",
-          inputs.size(),
-          table.schema().name(),
-          findName(table, part.projectionId()),
-          loaded.stream().mapToLong(Part::rowCount).sum(),
-          CatalogState.countBytes(loaded),
-          part.rowCount(),
-          CatalogState.countBytes(List.of(part)),
-          TimeUnit.NANOSECONDS.toMillis(nanos));
     }
   }
 }

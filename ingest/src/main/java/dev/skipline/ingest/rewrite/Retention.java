@@ -11,6 +11,8 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.PendingWrite;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Timestamps;
@@ -24,6 +26,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -85,6 +88,10 @@ public final class Retention {
   private final CatalogClient catalog;
   private final RpcClient client;
   private final QueryContext context;
+  private final ReservationQueue<Long> reservations = new ReservationQueue<>();
+
+  /** The tables whose last expiry had a conflict. */
+  private final Set<Long> contendedTableIds = new HashSet<>();
 
   Retention(CatalogClient catalog, RpcClient client, QueryContext context) {
     this.catalog = catalog;
@@ -136,18 +143,35 @@ public final class Retention {
    */
   void removeExpiredRows(Table cachedTable) {
     Expiry cachedExpiry = Expiry.find(cachedTable);
-    if (cachedExpiry == null
-        || PendingWrite.isAnyDayReserved(
-            catalog.getCachedState(), cachedTable.schema().id(), cachedExpiry.collectDays(), 0)) {
+    long tableId = cachedTable.schema().id();
+    if (cachedExpiry == null) {
+      contendedTableIds.remove(tableId);
       return;
     }
-    try (CatalogLease lease = catalog.readState()) {
-      CatalogState state = lease.getState();
-      Table table = state.getTable(cachedTable.schema().id());
-      Expiry expiry = Expiry.find(table);
-      if (expiry != null) {
-        commitExpiry(state, table, expiry);
+    Set<Integer> days = cachedExpiry.collectDays();
+    Set<Long> writeIds =
+        PendingWrite.collectReservingWrites(catalog.getCachedState(), tableId, days);
+    if (reservations.isBlocked(tableId, writeIds)) {
+      return;
+    }
+    try (DeletionBarrier barrier = new DeletionBarrier(catalog, tableId)) {
+      if ((contendedTableIds.remove(tableId) || !writeIds.isEmpty())
+          && !barrier.awaitReservations(days, _ -> false, context)) {
+        return;
       }
+      try (CatalogLease lease = catalog.readState()) {
+        CatalogState state = lease.getState();
+        Table table = state.getTable(tableId);
+        Expiry expiry = Expiry.find(table);
+        if (expiry != null) {
+          commitExpiry(state, table, expiry);
+        }
+      }
+    } catch (SqlException failure) {
+      if (failure.getState() == SqlState.SERIALIZATION_FAILURE) {
+        contendedTableIds.add(tableId);
+      }
+      throw failure;
     }
   }
 

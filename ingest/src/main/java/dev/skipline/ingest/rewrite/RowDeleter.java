@@ -11,7 +11,6 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.ingest.worker.PartFiles;
 import dev.skipline.ingest.worker.RowMatcher;
 import dev.skipline.ingest.worker.StoredShuffle;
 import dev.skipline.ingest.worker.TaskGroup;
@@ -19,7 +18,6 @@ import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowSelector;
 import dev.skipline.storage.part.DeletedRows;
-import dev.skipline.storage.part.DeletionVector;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
@@ -36,7 +34,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -232,10 +229,10 @@ public final class RowDeleter {
     /** The loads of the base parts among {@link #removedParts}. */
     private final Set<Long> replacedLoads = new HashSet<>();
 
-    private final Map<FileId, DeletionVector> vectorsByPart = new HashMap<>();
-
     /** Holds the vectors and values, which only {@link #runTask} needs. */
     private final MemoryBudget taskMemory = new MemoryBudget("deletion", Long.MAX_VALUE, memory);
+
+    private final DeletionVectors vectors = new DeletionVectors(job, state, taskMemory, context);
 
     DayDeletion(int day) {
       this.day = day;
@@ -248,16 +245,6 @@ public final class RowDeleter {
           part.projectionId() == Projection.BASE_ID ? rowCountsByLoad.keySet() : replacedLoads);
     }
 
-    private DeletionVector getVector(Part part) {
-      return vectorsByPart.computeIfAbsent(
-          part.getId(),
-          _ -> {
-            DeletionVector vector = PartFiles.fetchDeletionVector(job, state, part);
-            taskMemory.reserveBytes(vector.estimateBytes());
-            return vector;
-          });
-    }
-
     void runTask(List<Part> candidates, RowSelector selector) {
       try (taskMemory) {
         context.callBound(() -> {
@@ -265,14 +252,15 @@ public final class RowDeleter {
           return null;
         });
       } finally {
-        vectorsByPart.clear();
+        vectors.clearVectors();
       }
     }
 
     private void deleteRows(List<Part> candidates, RowSelector selector) {
       Map<StoredFile, RowMatcher.MatchRequest> requests = new HashMap<>();
       candidates.forEach(part ->
-          requests.putAll(matcher.planSearch(part, getVector(part), selector, indexedColumns)));
+          requests.putAll(
+              matcher.planSearch(part, vectors.getVector(part), selector, indexedColumns)));
       Map<FileId, RowMatcher.Matches> matches = matcher.findMatches(requests, taskMemory);
       Map<FileId, DeletedRows> rowsBySegment = new HashMap<>();
       matches.forEach((segment, found) -> {
@@ -289,7 +277,7 @@ public final class RowDeleter {
         return;
       }
       List<Part> original = table.getParts(Projection.BASE_ID).getDayParts(day);
-      List<Part> masked = hideRows(original, rowsBySegment);
+      List<Part> masked = vectors.hideRows(original, rowsBySegment);
       Set<Long> emptyLoads =
           EmptyLoads.findEmptyLoads(job, state, masked, rowCountsByLoad.keySet());
       baseParts = masked.stream().map(part -> part.withoutLoads(emptyLoads)).toList();
@@ -321,35 +309,10 @@ public final class RowDeleter {
       long byteCount =
           matches.stream()
               .flatMap(found -> requireNonNull(found.values()).stream())
-              .mapToLong(IndexEntryFinder::estimateBytes)
+              .mapToLong(EqualRowFinder::estimateBytes)
               .sum();
       return byteCount <= taskMemory.getAvailableBytes() / (2 * MAX_CONCURRENT_DAYS)
           && taskMemory.tryReserveBytes(byteCount);
-    }
-
-    /** Returns the parts that keep a row. Those that lose one get a new vector. */
-    private List<Part> hideRows(List<Part> parts, Map<FileId, DeletedRows> rowsBySegment) {
-      List<Part> remaining = new ArrayList<>();
-      for (Part part : parts) {
-        context.checkCancellation();
-        List<DeletedRows> added =
-            part.segments().stream()
-                .map(segment -> rowsBySegment.getOrDefault(segment.id(), DeletedRows.NONE))
-                .toList();
-        long addedCount = added.stream().mapToLong(DeletedRows::countRows).sum();
-        if (addedCount == 0) {
-          remaining.add(part);
-        } else if (addedCount < part.rowCount()) {
-          var vector =
-              new DeletionVector(
-                  IntStream.range(0, added.size())
-                      .mapToObj(
-                          index -> getVector(part).getRows(part, index).union(added.get(index)))
-                      .toList());
-          remaining.add(part.hideRows(job.storeFile(vector.encodeFile()), addedCount));
-        }
-      }
-      return remaining;
     }
 
     private void maskIndex(
@@ -362,16 +325,16 @@ public final class RowDeleter {
       if (parts.isEmpty()) {
         return;
       }
-      IndexEntryFinder finder = new IndexEntryFinder(table.schema(), index, parts);
+      EqualRowFinder finder = EqualRowFinder.createForIndex(table.schema(), index, parts);
       matches.forEach(found ->
           requireNonNull(found.values()).forEach(rows -> finder.addRows(rows, indexedColumns)));
       Map<FileId, DeletedRows> rowsBySegment =
-          finder.findEntries(entryMatcher, this::getVector, taskMemory);
+          finder.findEntries(entryMatcher, vectors::getVector, taskMemory);
       if (rowsBySegment == null) {
         return;
       }
       List<Part> masked =
-          hideRows(parts, rowsBySegment).stream()
+          vectors.hideRows(parts, rowsBySegment).stream()
               .map(part -> part.withoutLoads(emptyLoads))
               .toList();
       // A load whose remaining keys are all NULL has no entry, but a part must still cover it.

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * must hold a lease on the state.
  */
 public final class RowMatcher {
+  /** The feature level of {@link MatchRequest#ofRows}. */
+  public static final int SELECTION_LEVEL = 6;
+
   private static final int TASKS_PER_NODE = 2;
 
   /** The values that one search returns. */
@@ -60,13 +63,26 @@ public final class RowMatcher {
    *
    * @param chunks null for all
    * @param columns those whose values to return
+   * @param selectedRows unless null, the rows that count as passing the filter
    */
   public record MatchRequest(
       FileId segment,
       int @Nullable [] chunks,
       DeletedRows deletedRows,
       RowSelector selector,
-      List<Column> columns) {}
+      List<Column> columns,
+      @Nullable DeletedRows selectedRows) {
+    /** Returns the request for the values of {@code rows}. */
+    public static MatchRequest ofRows(FileId segment, DeletedRows rows, List<Column> columns) {
+      return new MatchRequest(
+          segment,
+          null,
+          DeletedRows.NONE,
+          RowSelector.ofFilter(Filter.allOf(List.of())),
+          columns,
+          rows);
+    }
+  }
 
   /**
    * The selected rows of a segment.
@@ -112,7 +128,7 @@ public final class RowMatcher {
           requests.put(
               segment,
               new MatchRequest(
-                  segment.id(), chunks, vector.getRows(part, index), selector, columns));
+                  segment.id(), chunks, vector.getRows(part, index), selector, columns, null));
         });
     return requests;
   }
@@ -199,7 +215,10 @@ public final class RowMatcher {
         new RowFinder(request.selector.filter(), task.getMemory(), task.getCancellation())) {
       for (int chunk : chunks) {
         ScanStatistics before = finder.getStatistics();
-        int[] candidates = finder.findRows(segment, chunk, request.deletedRows);
+        int[] candidates =
+            request.selectedRows != null
+                ? request.selectedRows.listRows(chunk)
+                : finder.findRows(segment, chunk, request.deletedRows);
         ScanStatistics after = finder.getStatistics();
         // Keys or load numbers are read even where the synopses decide the filter.
         long readRowCount = Math.max(after.rowsRead() - before.rowsRead(), candidates.length);

@@ -111,6 +111,10 @@ public record DeletedRows(byte[] bitmap) {
         : encodeBitmap(positions.selectRange(start, end));
   }
 
+  public DeletedRows subtractRows(DeletedRows other) {
+    return encodeBitmap(ImmutableRoaringBitmap.andNot(openBitmap(), other.openBitmap()));
+  }
+
   public DeletedRows union(DeletedRows other) {
     return encodeBitmap(ImmutableRoaringBitmap.or(openBitmap(), other.openBitmap()));
   }

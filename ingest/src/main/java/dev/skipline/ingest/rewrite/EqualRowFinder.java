@@ -35,12 +35,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the entries that one index has for deleted base rows of one day. An entry names no row, so
- * it is found by its values. Equal entries are interchangeable: as many are chosen as rows had
- * those values.
+ * Finds the <i>entries</i> that some parts of an index or of the base layout have for rows that
+ * were deleted from other parts of their day. An entry names no row, so it is found by its values.
+ * Equal entries are interchangeable: as many are chosen as rows had those values.
  */
-final class IndexEntryFinder {
-  private static final Logger LOGGER = LoggerFactory.getLogger(IndexEntryFinder.class);
+final class EqualRowFinder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EqualRowFinder.class);
 
   /** An entry's list, and its nodes in {@link #entries} and {@link #entriesByHash}. */
   private static final long ENTRY_BYTES = 256;
@@ -48,9 +48,11 @@ final class IndexEntryFinder {
   private static final long VALUE_BYTES = 48;
 
   private final List<Part> parts;
-  private final Projection.Index index;
 
-  /** The stored columns; the first key is the first. */
+  /** Null for the base layout. */
+  private final Projection.@Nullable Index index;
+
+  /** The stored columns; an index's first key is the first. */
   private final List<Column> columns;
 
   private final Multiset<List<@Nullable Object>> entries = HashMultiset.create();
@@ -60,17 +62,36 @@ final class IndexEntryFinder {
 
   private final List<List<@Nullable Object>> entriesWithoutKey = new ArrayList<>();
 
-  /** {@code parts} are those of {@code index} that name a load of the deleted rows. */
-  IndexEntryFinder(TableSchema schema, Projection.Index index, List<Part> parts) {
+  private EqualRowFinder(List<Part> parts, Projection.@Nullable Index index, List<Column> columns) {
     this.parts = parts;
     this.index = index;
-    columns =
+    this.columns = columns;
+  }
+
+  /** {@code parts} are those of {@code index} that name a load of the deleted rows. */
+  static EqualRowFinder createForIndex(
+      TableSchema schema, Projection.Index index, List<Part> parts) {
+    return new EqualRowFinder(
+        parts,
+        index,
         Stream.concat(
                 Stream.of(index.keyColumnIds().getFirst()),
                 schema.collectStoredColumnIds(index).stream())
             .distinct()
             .map(schema::getColumn)
-            .toList();
+            .toList());
+  }
+
+  /** {@code schema} must have every column that {@code parts} store. */
+  static EqualRowFinder createForBase(TableSchema schema, List<Part> parts) {
+    return new EqualRowFinder(
+        parts,
+        null,
+        Stream.concat(Stream.of(Column.LOAD_NUMBER), schema.columns().stream()).toList());
+  }
+
+  List<Column> getColumns() {
+    return columns;
   }
 
   /** Returns the heap that the boxed entries of {@code rows} and their selectors take. */
@@ -122,7 +143,8 @@ final class IndexEntryFinder {
                   null,
                   getVector.apply(part).getRows(part, segmentIndex),
                   createSelector(candidates),
-                  columns));
+                  columns,
+                  null));
         }
       }
     }
@@ -146,9 +168,9 @@ final class IndexEntryFinder {
     }
     // An index that omits NULL keys still has a few of those rows, which are hidden like others.
     if (entries.elementSet().stream()
-        .anyMatch(entry -> index.storesAllRows() || entry.getFirst() != null)) {
+        .anyMatch(entry -> index == null || index.storesAllRows() || entry.getFirst() != null)) {
       LOGGER.debug(
-          "Index {} lacks {} entries of day {}, and is built again",
+          "Projection {} lacks {} entries of day {}, and is built again",
           parts.getFirst().projectionId(),
           entries.size(),
           parts.getFirst().day());
@@ -171,15 +193,18 @@ final class IndexEntryFinder {
   }
 
   /**
-   * Selects the rows that have some candidate's value in each key and locator column. Value sets of
-   * the included columns would seldom exclude a further row, and cost more than all the rest.
+   * Selects the rows that have some candidate's value in each column but an index's included ones.
+   * Value sets of the included columns would seldom exclude a further row, and cost more than all
+   * the rest.
    */
   private RowSelector createSelector(List<List<@Nullable Object>> candidates) {
     return RowSelector.ofFilter(
         Filter.allOf(
             IntStream.range(0, columns.size())
                 .filter(column ->
-                    column == 0 || !index.includedColumnIds().contains(columns.get(column).id()))
+                    column == 0
+                        || index == null
+                        || !index.includedColumnIds().contains(columns.get(column).id()))
                 .<Filter>mapToObj(column ->
                     new Filter.InDomain(
                         columns.get(column).toReference(),

@@ -1,0 +1,30 @@
+# V30: a DELETE a second starved erasures and compaction
+
+Found by models, as testers of limits and of recorded histories.
+
+**Symptoms.**
+- Beside one small `DELETE` a second, an erasure stayed in `purging` and the day's parts were never merged. The nodes rewrote the day over and over.
+- A canceled load could leave its temporary directory, and every later erasure waited for it until that node restarted.
+
+**Causes.**
+- A `DELETE` gives its part a new ID. A merge whose source had changed was discarded, and the `DELETE` always won.
+- No merge began on a day that any write had reserved, and each `DELETE` counted as a load, so the day never became idle.
+- Index builds, overwrites, retention and long `DELETE`s lost to short ones in the same way.
+- `WorkerSession` tried once to delete its directory, which fails if a task is in a system call on it.
+
+**Fix.**
+- `DeletionTransfer` reads the rows that were deleted from the sources during a merge, and hides equal rows in its outputs. It shares `EqualRowFinder` and
+  `DeletionVectors` with `DELETE`, which finds index entries in this way. The merge's write begins before it reads its sources, so an erasure of such rows covers the outputs.
+- `DeletionBarrier` makes the table's new `DELETE`s wait. A merge uses it from its second attempt to commit, for the rest of the running `DELETE`s and one transfer.
+  After two conflicts, any rewrite holds it for a whole attempt: a merge that cannot transfer (a rollup, a part that lost all rows, over 8 MiB of values, or before
+  `finalize-upgrade`), an index build, a load's commit or a `DELETE`. Retention uses it after one. It is a reservation without loads, so no format changes.
+- Compaction and retention wait only for the reservations that they first meet (`ReservationQueue`). Only added rows count as a load.
+- A storage node repeats the deletion of a write's directory each second.
+
+**Rejected.** A barrier alone needs no transfer, but would stop `DELETE`s for the whole of each merge, and a purge is throttled. Carrying each row's position through the sort
+would add a column to every run and a map of positions to every segment, for the few merges that meet a `DELETE`.
+
+**Tests.** `KnownFaultTest.directoryOfAbortedLoadIsDeletedAfterTransientFailure` was the expected failure. `ErasureTest.erasuresAndIndexBuildsFinishBesideContinuousDeletes` is new.
+
+**Cost.** A `DELETE` can wait for a barrier: normally for another `DELETE`, and at worst for one attempt of a rewrite, or for 20 s if the barrier's holder crashes.
+A merge that meets a new reservation keeps its job for up to a minute. `write.match` has a new field, from feature level 6.
