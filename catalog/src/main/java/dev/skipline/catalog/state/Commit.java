@@ -304,7 +304,7 @@ public record Commit(
 
   /**
    * Returns this background commit with the precondition that no other write has reserved a load of
-   * a day whose declared parts it removes. A transaction could not adapt its staged commit to it.
+   * a day whose declared parts it changes. A transaction could not adapt its staged commit to it.
    * Below {@link RowConflicts#FEATURE_LEVEL} the catalog has no such precondition.
    */
   public Commit withYield(CatalogState state) {

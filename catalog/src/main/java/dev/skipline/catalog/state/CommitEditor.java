@@ -188,7 +188,7 @@ final class CommitEditor {
       return;
     }
     Set<Integer> days =
-        removed.stream()
+        Stream.concat(removed.stream(), commit.addedParts().stream())
             .filter(part -> !table.isLearned(part.projectionId()))
             .map(Part::day)
             .collect(Collectors.toSet());

@@ -4,6 +4,7 @@ import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.CommitConflicts;
+import dev.skipline.catalog.state.PendingWrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -13,6 +14,7 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcClient;
+import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,24 +27,25 @@ public final class Backfill {
   private Backfill() {}
 
   /**
-   * Returns once the projection is ready. Several nodes may build it at once; commits arbitrate.
+   * Builds the projection until it is ready. Several nodes may build it at once; commits arbitrate.
    *
-   * @param throwsRollupError whether to throw the error of a rollup's expression; otherwise the
-   *     rollup becomes ready with the days that it covers so far
+   * @param isStatement whether a statement waits for it, which gets the error of a rollup's
+   *     expression. Otherwise the rollup becomes ready with the days that it covers so far, and
+   *     each commit yields to the transactions that have reserved its days.
    */
   public static void buildProjection(
       Catalog catalog,
       RpcClient client,
       long tableId,
       int projectionId,
-      boolean throwsRollupError,
+      boolean isStatement,
       QueryContext context) {
     long rowCount =
         catalog.getCachedState().getTable(tableId).getParts(Projection.BASE_ID).getRowCount();
     context.getRowReadLimit().addAcceptedRows(rowCount);
     context.getStatistics().addCount(QueryStatistics.Counter.ROWS_READ, rowCount);
     try (DeletionBarrier barrier = new DeletionBarrier(catalog, tableId)) {
-      commitSteps(catalog, client, tableId, projectionId, throwsRollupError, barrier, context);
+      commitSteps(catalog, client, tableId, projectionId, isStatement, barrier, context);
     }
   }
 
@@ -51,7 +54,7 @@ public final class Backfill {
       RpcClient client,
       long tableId,
       int projectionId,
-      boolean throwsRollupError,
+      boolean isStatement,
       DeletionBarrier barrier,
       QueryContext context) {
     int failureCount = 0;
@@ -80,11 +83,21 @@ public final class Backfill {
                       plan.buildParts(job, lease.getState(), context))
                   .withRowRevisions(lease.getState());
           WriteProtocol.RollupError error = plan.getRollupErrors().get(projectionId);
-          if (error != null && throwsRollupError) {
+          if (error != null && isStatement) {
             throw new SqlException(error.state(), error.message());
           }
           if (error != null || !plan.isFull(nodeCount)) {
             commit = commit.withReadyProjection(projectionId);
+          }
+          if (!isStatement) {
+            commit = commit.withYield(lease.getState());
+            List<Integer> days = commit.addedParts().stream().map(Part::day).distinct().toList();
+            if (!PendingWrite.collectReservingWrites(catalog.getCachedState(), tableId, days)
+                    .isEmpty()
+                && !barrier.awaitReservations(days, _ -> false, context)) {
+              // The leader resumes the build later.
+              return;
+            }
           }
           try {
             job.commitWrite(commit, context);
