@@ -316,3 +316,4 @@ These later rows replace earlier ones of the same ID.
 | V14 (atomic batch) | [no fix is possible](bugs/V14-load-settings-outlive-failure.md) | RequestOutcomeTest (expected failure) | none | |
 | V33 | [fixed](bugs/V33-repair-skips-replaced-files.md) | `KnownFaultTest.repairCopiesReplacedFileOfOpenSnapshot`, `PartRelocationTest` | passes | a new field in the catalog's snapshot; repair copies more |
 | N405 | [fixed](bugs/N405-hung-reads-block-loads.md) | `KnownFaultTest.nodeWhoseReadsHangIsNotReady`, `HungDiskTest` | not rerun | a probe reads one block in 5 s |
+| V30 | [fixed](bugs/V30-deletes-starve-compaction.md) | `ErasureTest.erasuresAndIndexBuildsFinishBesideContinuousDeletes`, `KnownFaultTest.directoryOfAbortedLoadIsDeletedAfterTransientFailure` | both pass | a `DELETE` can wait for a rewrite |

@@ -4,6 +4,7 @@ Found by models, as testers of limits and of recorded histories.
 
 **Symptoms.**
 - Beside one small `DELETE` a second, an erasure stayed in `purging` and the day's parts were never merged. The nodes rewrote the day over and over.
+- On 30 nodes, an erasure of 1,000 subscribers ran for 97 s beside such `DELETE`s, and then failed with `40001`.
 - A canceled load could leave its temporary directory, and every later erasure waited for it until that node restarted.
 
 **Causes.**
@@ -17,7 +18,7 @@ Found by models, as testers of limits and of recorded histories.
   `DeletionVectors` with `DELETE`, which finds index entries in this way. The merge's write begins before it reads its sources, so an erasure of such rows covers the outputs.
 - `DeletionBarrier` makes the table's new `DELETE`s wait. A merge uses it from its second attempt to commit, for the rest of the running `DELETE`s and one transfer.
   After two conflicts, any rewrite holds it for a whole attempt: a merge that cannot transfer (a rollup, a part that lost all rows, over 8 MiB of values, or before
-  `finalize-upgrade`), an index build, a load's commit or a `DELETE`. Retention uses it after one. It is a reservation without loads, so no format changes.
+  `finalize-upgrade`), an index build or a load's commit. Retention and a `DELETE` use it after one. It is a reservation without loads, so no format changes.
 - Compaction and retention wait only for the reservations that they first meet (`ReservationQueue`). Only added rows count as a load.
 - A storage node repeats the deletion of a write's directory each second.
 
@@ -25,6 +26,8 @@ Found by models, as testers of limits and of recorded histories.
 would add a column to every run and a map of positions to every segment, for the few merges that meet a `DELETE`.
 
 **Tests.** `KnownFaultTest.directoryOfAbortedLoadIsDeletedAfterTransientFailure` was the expected failure. `ErasureTest.erasuresAndIndexBuildsFinishBesideContinuousDeletes` is new.
+
+**Cases.** `repeated_deletes_starve_erasure_and_compaction` and `erasure_blocked_by_leaked_write_directory` pass.
 
 **Cost.** A `DELETE` can wait for a barrier: normally for another `DELETE`, and at worst for one attempt of a rewrite, or for 20 s if the barrier's holder crashes.
 A merge that meets a new reservation keeps its job for up to a minute. `write.match` has a new field, from feature level 6.

@@ -22,6 +22,7 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.RowSelector;
 import dev.skipline.storage.part.Part;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
 
   private long commitWithRetries(DeletionBarrier barrier) {
     for (int attempt = 1; ; attempt++) {
+      long startNanos = System.nanoTime();
       reserveLoads();
       try (CatalogLease lease = catalog.readState()) {
         CatalogState state = lease.getState();
@@ -65,7 +67,9 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
           if (attempt == MAX_ATTEMPTS) {
             throw failure;
           }
-          barrier.recordConflict();
+          // Waiting longer than an attempt takes would save nothing.
+          barrier.blockOtherDeletes(
+              job.getWriteId(), Duration.ofNanos(System.nanoTime() - startNanos), context);
         }
       }
     }

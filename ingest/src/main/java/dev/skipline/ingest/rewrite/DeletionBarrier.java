@@ -9,6 +9,7 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.Empty;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -90,16 +91,40 @@ public final class DeletionBarrier implements AutoCloseable {
     }
   }
 
+  /**
+   * Blocks new DELETEs for the next attempt of the DELETE {@code ownWriteId}, and gives the running
+   * ones up to {@code timeout} to commit, since each would fail that attempt.
+   */
+  public void blockOtherDeletes(long ownWriteId, Duration timeout, QueryContext context) {
+    blockDeletes();
+    Set<Long> writeIds;
+    try (CatalogLease lease = catalog.readState()) {
+      writeIds = new HashSet<>(collectReservingWrites(lease.getState(), tableId));
+    }
+    writeIds.remove(ownWriteId);
+    var _ = waitUntil(catalog, state -> areClosed(writeIds, state), timeout, context);
+  }
+
   /** Waits for the table's current barriers. Later ones cannot prolong the wait. */
   public static void awaitBarriers(Catalog catalog, long tableId, QueryContext context) {
+    CatalogState cached = catalog.getCachedState();
     Set<Long> barrierIds =
         PendingWrite.collectWriteIds(
-            catalog.getCachedState(),
+            cached,
             tableId,
             write -> write.turnPosition() > 0 && write.reservedLoadNumbers().isEmpty());
     if (!barrierIds.isEmpty()) {
       var _ = waitUntil(catalog, state -> areClosed(barrierIds, state), null, context);
+      // A holder that has staged its commit releases its barrier before its transaction ends.
+      Set<Long> writeIds = collectReservingWrites(cached, tableId);
+      var _ =
+          waitUntil(catalog, state -> areClosed(writeIds, state), MIN_BLOCKING_TIMEOUT, context);
     }
+  }
+
+  private static Set<Long> collectReservingWrites(CatalogState state, long tableId) {
+    return PendingWrite.collectWriteIds(
+        state, tableId, write -> !write.reservedLoadNumbers().isEmpty());
   }
 
   private static boolean areClosed(Set<Long> writeIds, CatalogState state) {
