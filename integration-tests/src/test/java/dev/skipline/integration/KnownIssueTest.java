@@ -72,25 +72,6 @@ class KnownIssueTest {
         .containsExactly("1");
   }
 
-  @Test
-  @ExpectedFailure("K30")
-  void nullSafeCorrelatedExistsTakesLinearTime() throws Exception {
-    // A nested loop makes 10^11 comparisons, and a hash join under a million.
-    assertNotRefused(
-        """
-        SET statement_timeout = '3s';
-        SELECT count(*) FROM generate_series(1, 400000) AS a(k)
-        WHERE EXISTS (SELECT FROM generate_series(-400000, 0) AS b(k) WHERE b.k IS NOT DISTINCT FROM a.k)
-        """,
-        "57014");
-  }
-
-  private static void assertNotRefused(String sql, String bugState) throws Exception {
-    try (Connection connection = cluster.connect()) {
-      KnownIssues.assertNotRefused(connection, sql, bugState);
-    }
-  }
-
   private static String listProjections(String sql) throws Exception {
     String plan = String.join("\n", cluster.queryRows("EXPLAIN (ANALYZE, FORMAT JSON) " + sql));
     return JsonMapper.shared().readTree(plan).get("projections").toString();

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -233,8 +234,13 @@ class BrokerMemoryTest {
     Connection blocked = connect();
     CopyOut copy = startCopyOut(blocked, SORTED_QUERY);
     copy.readFromCopy();
-    Connection timed = connect();
-    executeSql(timed, "SET statement_timeout = '5s'");
+    cluster.nodes.executeSql("CREATE WORKLOAD GROUP timed WITH (max_statement_timeout = '5s')");
+    cluster.nodes.executeSql("CREATE USER timed PASSWORD 'secret' SUPERUSER WORKLOAD GROUP timed");
+    Connection timed =
+        cluster.nodes.connect("broker-1", Map.of("user", "timed", "password", "secret"));
+    connections.add(timed);
+    // The session's timeout stops while the portal is suspended, but that of its group does not.
+    executeSql(timed, "SET statement_timeout = '1min'");
     ResultSet timedResult = openPortal(timed, SORTED_QUERY, 1);
     assertThat(cluster.readReservedBytes()).isGreaterThan(200 << 20);
     for (Connection target : List.of(suspended, blocked)) {
