@@ -22,6 +22,9 @@ Found by models, as testers of limits and of recorded histories.
 - Compaction and retention wait only for the reservations that they first meet (`ReservationQueue`). Only added rows count as a load.
 - A storage node repeats the deletion of a write's directory each second.
 
+**Failed at first.** A model, as the tester of this fix, found that the barrier also blocked the second `DELETE` of a transaction for whose reservation the merge was waiting.
+The `DELETE`s stalled for 2 to 18 s, and the erasure still starved. A transaction with a staged removal from the table now passes the barrier.
+
 **Rejected.** A barrier alone needs no transfer, but would stop `DELETE`s for the whole of each merge, and a purge is throttled. Carrying each row's position through the sort
 would add a column to every run and a map of positions to every segment, for the few merges that meet a `DELETE`.
 

@@ -42,6 +42,11 @@ public interface Catalog {
   /** Commits {@code command} exactly once and returns its result's value. It is never staged. */
   long submitCommand(CatalogCommand command);
 
+  /** Whether this session's transaction has staged a commit that replaces parts of the table. */
+  default boolean hasStagedRemoval(long tableId) {
+    return false;
+  }
+
   /** Whether a change of the table would now be visible to one session only. */
   default boolean stagesChanges(long tableId) {
     return false;

@@ -434,6 +434,15 @@ public final class SessionCatalog implements Catalog {
     return client.submitCommand(command);
   }
 
+  @Override
+  public synchronized boolean hasStagedRemoval(long tableId) {
+    return steps.stream()
+        .anyMatch(step ->
+            step.command() instanceof Commit commit
+                && commit.tableId() == tableId
+                && !commit.removedParts().isEmpty());
+  }
+
   private static Set<Long> collectWriteIds(List<TransactionStep> selected) {
     Set<Long> writeIds = new HashSet<>();
     for (TransactionStep step : selected) {

@@ -200,7 +200,10 @@ class ErasureTest {
             cluster.executeSql(erasure);
           }
           while (!isStopped.get()) {
-            cluster.executeSql("DELETE FROM busy WHERE tower = " + nextTower.getAndIncrement());
+            // The second statement runs while a merge waits for the transaction's reservation.
+            cluster.executeSql(
+                "DELETE FROM busy WHERE tower = %d; DELETE FROM busy WHERE tower = %d"
+                    .formatted(nextTower.getAndIncrement(), nextTower.getAndIncrement()));
           }
           return null;
         };

@@ -63,7 +63,7 @@ public final class DeletionBarrier implements AutoCloseable {
 
   /**
    * Blocks new DELETEs, and returns whether the writes that have reserved {@code days} end in time.
-   * A slow one may be a transaction that waits for this barrier, so DELETEs continue meanwhile.
+   * A slow one may be an idle transaction, so DELETEs continue meanwhile.
    *
    * @param isFutile ends the wait too
    */
@@ -105,7 +105,10 @@ public final class DeletionBarrier implements AutoCloseable {
     var _ = waitUntil(catalog, state -> areClosed(writeIds, state), timeout, context);
   }
 
-  /** Waits for the table's current barriers. Later ones cannot prolong the wait. */
+  /**
+   * Waits for the table's current barriers. Later ones cannot prolong the wait. A transaction that
+   * has reserved loads of the table does not wait, since the holders wait for it.
+   */
   public static void awaitBarriers(Catalog catalog, long tableId, QueryContext context) {
     CatalogState cached = catalog.getCachedState();
     Set<Long> barrierIds =
@@ -113,7 +116,7 @@ public final class DeletionBarrier implements AutoCloseable {
             cached,
             tableId,
             write -> write.turnPosition() > 0 && write.reservedLoadNumbers().isEmpty());
-    if (!barrierIds.isEmpty()) {
+    if (!barrierIds.isEmpty() && !catalog.hasStagedRemoval(tableId)) {
       var _ = waitUntil(catalog, state -> areClosed(barrierIds, state), null, context);
       // A holder that has staged its commit releases its barrier before its transaction ends.
       Set<Long> writeIds = collectReservingWrites(cached, tableId);
