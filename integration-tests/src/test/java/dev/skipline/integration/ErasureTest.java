@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -201,7 +202,7 @@ class ErasureTest {
           }
           while (!isStopped.get()) {
             // The second statement runs while a merge waits for the transaction's reservation.
-            cluster.executeSql(
+            executeBesideDdl(
                 "DELETE FROM busy WHERE tower = %d; DELETE FROM busy WHERE tower = %d"
                     .formatted(nextTower.getAndIncrement(), nextTower.getAndIncrement()));
           }
@@ -210,7 +211,7 @@ class ErasureTest {
     Callable<Void> deleteNothing =
         () -> {
           while (!isStopped.get()) {
-            cluster.executeSql("DELETE FROM busy WHERE tower % 2 = 3");
+            executeBesideDdl("DELETE FROM busy WHERE tower % 2 = 3");
           }
           return null;
         };
@@ -241,6 +242,20 @@ class ErasureTest {
     assertThat(findTraces("+35691004999")).isEmpty();
     for (String number : erasedNumbers) {
       assertThat(findTraces(number)).isEmpty();
+    }
+  }
+
+  /** Repeats {@code sql} if a change of the table's definition has failed its transaction. */
+  private static void executeBesideDdl(String sql) throws Exception {
+    while (true) {
+      try {
+        cluster.executeSql(sql);
+        return;
+      } catch (SQLException failure) {
+        assertThat(failure)
+            .hasFieldOrPropertyWithValue("SQLState", "40001")
+            .hasMessageContaining("indexes or materialized views");
+      }
     }
   }
 
