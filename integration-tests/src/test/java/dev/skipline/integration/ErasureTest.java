@@ -252,7 +252,7 @@ class ErasureTest {
         cluster.executeSql(sql);
         return;
       } catch (SQLException failure) {
-        assertThat(failure)
+        assertThat((Throwable) failure)
             .hasFieldOrPropertyWithValue("SQLState", "40001")
             .hasMessageContaining("indexes or materialized views");
       }
