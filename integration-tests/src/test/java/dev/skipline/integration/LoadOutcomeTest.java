@@ -391,6 +391,45 @@ class LoadOutcomeTest {
   }
 
   @Test
+  void loadsCommitAfterTheReplicaCountIsRaised() throws Exception {
+    StorageFaults faults = new StorageFaults(cluster);
+    cluster.executeSql("CREATE TABLE replicated (id integer)");
+    try (Connection pending = cluster.connect();
+        Connection staged = cluster.connect()) {
+      faults.runAdmin("set-replicas", "2");
+      try {
+        executeSql(pending, "BEGIN; INSERT INTO replicated VALUES (1)");
+        executeSql(staged, "BEGIN; INSERT INTO replicated VALUES (2); TABLE replicated");
+      } finally {
+        faults.runAdmin("set-replicas", "3");
+      }
+      executeSql(pending, "COMMIT");
+      executeSql(staged, "TABLE replicated; COMMIT");
+    }
+    assertThat(cluster.queryRows("TABLE replicated")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void indexBuildFollowsAChangeOfTheClusterColumns() throws Exception {
+    // The build of so many rows outlasts the ALTER TABLE.
+    cluster.executeSql(
+        "CREATE TABLE reclustered AS SELECT n * 7919::bigint % 1000003 AS id, n % 500 AS tower FROM generate_series(1, 2000000) n");
+    String validity =
+        "SELECT indisvalid FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE relname = 'by_id'";
+    CompletableFuture<String> build =
+        startStatement(cluster.connect(), "CREATE INDEX by_id ON reclustered (id)");
+    try (Connection connection = cluster.connect()) {
+      while (!build.isDone() && TestCluster.queryRows(connection, validity).isEmpty()) {
+        Thread.sleep(5);
+      }
+      executeSql(connection, "ALTER TABLE reclustered SET (cluster_by = 'tower')");
+    }
+    assertThat(build.join()).isEqualTo(SUCCESS);
+    cluster.waitUntilResult(validity, "t");
+    cluster.executeSql("DROP TABLE reclustered");
+  }
+
+  @Test
   void concurrentOverwritesOfAnUnusedIdSucceedOrMayBeRepeated() throws Exception {
     cluster.executeSql("CREATE TABLE overwritten (n int)");
     for (int round = 0; round < 10; round++) {

@@ -107,11 +107,11 @@ final class SqlSession implements Session {
         transaction.recordLoadAttempt();
       }
       // Drivers expect only a syntax error to prevent a SAVEPOINT. The protocol runs a leading one.
+      int prefixLength = ParsedStatement.findSavepointPrefixLength(sql);
+      String skipped = prefixLength == sql.length() ? sql : sql.substring(prefixLength);
       if (failure.getState() != SqlState.SYNTAX_ERROR
-          && SAVEPOINT_KEYWORD
-              .matcher(sql.substring(ParsedStatement.findSavepointPrefixLength(sql)))
-              .find()) {
-        transaction.recordSavepointFailure();
+          && SAVEPOINT_KEYWORD.matcher(skipped).find()) {
+        transaction.recordSavepointFailure(ParsedStatement.hasOdbcSavepoint(skipped));
       }
       throw failure;
     }
@@ -280,6 +280,7 @@ final class SqlSession implements Session {
       ParsedStatement parsed, List<Constant> parameters, RunningStatement statement) {
     SqlStatement tree = parsed.statement();
     if (parsed.addsRows()
+        || tree instanceof SqlStatement.CreateTableAs
         || tree instanceof SqlStatement.Definition
         || tree instanceof SqlStatement.Delete) {
       transaction.beginChange();
@@ -390,7 +391,7 @@ final class SqlSession implements Session {
         }
         commitTransaction();
       }
-      case SqlStatement.Rollback _ -> transaction.end(false);
+      case SqlStatement.Rollback _ -> transaction.rollBackBlock();
       case SqlStatement.CreateSavepoint(String name) -> createSavepoint(name);
       case SqlStatement.ReleaseSavepoint(String name) -> transaction.releaseSavepoint(name);
       case SqlStatement.RollbackToSavepoint(String name) -> transaction.rollBackToSavepoint(name);
@@ -467,7 +468,7 @@ final class SqlSession implements Session {
       }
       transaction.createSavepoint(name);
     } catch (RuntimeException | Error failure) {
-      transaction.recordSavepointFailure();
+      transaction.recordSavepointFailure(ParsedStatement.hasOdbcSavepoint(name));
       throw failure;
     }
   }

@@ -162,7 +162,7 @@ final class PendingChanges {
           // The load adds its authorizations, which the steps of other loads must not repeat.
           context.runAuthorized(
               context.listAuthorizations(),
-              () -> stageChanges(Long.MAX_VALUE, () -> pending.openLoad(context).commit(context)));
+              () -> stageChanges(Long.MAX_VALUE, () -> pending.commitLoad(context)));
         } finally {
           // A failure ends the load too, so only a rollback to a mark before it can succeed.
           stagedLoads.add(
@@ -217,12 +217,24 @@ final class PendingChanges {
       QueryContext context) {
     PendingLoad pending =
         joinPendingLoad(
-            table, columns, settings, hasSavepoint && settings.values().isEmpty(), context);
+            table,
+            columns,
+            settings,
+            hasSavepoint && settings.values().isEmpty() && canSaveRows(context),
+            context);
     TableLoad load = pending.openLoad(context);
     SavedRows saved = pending.savedRows;
     return saved != null && saved.getInputCount() == pending.inputCount - 1
         ? saved.appendRows(load, rows, columns, ++position, context)
         : load.appendRows(rows, columns, context);
+  }
+
+  /** Saved rows take a quarter of the session's memory at most; savepoints then end each load. */
+  private boolean canSaveRows(QueryContext context) {
+    return savingLoads.stream()
+            .mapToLong(pending -> requireNonNull(pending.savedRows).getByteCount())
+            .sum()
+        < context.getSessionMemory().getLimitBytes() / 4;
   }
 
   private PendingLoad joinPendingLoad(
@@ -242,7 +254,8 @@ final class PendingChanges {
     if (pending == null) {
       checkNewLoad(table, settings);
       pending =
-          new PendingLoad(database, table, settings, savesRows ? new SavedRows(context) : null);
+          new PendingLoad(
+              database, table, settings, savesRows ? new SavedRows(context) : null, context);
       loadsByTable.put(table.id(), pending);
       if (savesRows) {
         savingLoads.add(pending);
@@ -280,9 +293,7 @@ final class PendingChanges {
     } else if (loadsByTable.size() == 1
         && stagedLoads.isEmpty()
         && database.getStagedCount() == 0) {
-      loadVersion =
-          OptionalLong.of(
-              loadsByTable.values().iterator().next().openLoad(context).commit(context));
+      loadVersion = OptionalLong.of(loadsByTable.values().iterator().next().commitLoad(context));
     } else {
       stageLoads(_ -> true, context);
       checkNotRepeated();

@@ -36,6 +36,10 @@ final class SavedRows implements AutoCloseable {
     memory = new MemoryReservation(context.getSessionMemory());
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   int getInputCount() {
     return inputs.size();
   }

@@ -111,14 +111,17 @@ public final class Transaction {
   /** What every statement of a REPEATABLE READ transaction reads, from the first on. */
   private @Nullable SharedSnapshot snapshot;
 
-  /** After a change, an implicit transaction reads the latest version, which includes it. */
-  private boolean hasImplicitChange;
+  /** After a change, a transaction reads the latest version, which includes it. */
+  private boolean hasChange;
 
   /**
    * Whether a SAVEPOINT or ROLLBACK TO has failed where PostgreSQL's cannot. A driver that issues
    * them itself lets its application go on to COMMIT, which must then report an error.
    */
   private boolean hasSavepointFailure;
+
+  /** Whether the next ROLLBACK is a driver's reaction to that failure. */
+  private boolean expectsDriverRollback;
 
   public Transaction(Settings defaults, SessionCursors cursors, SessionDatabase database) {
     this.database = database;
@@ -167,7 +170,7 @@ public final class Transaction {
   }
 
   private boolean isRepeatableRead() {
-    return (status != TransactionStatus.IDLE || !hasImplicitChange)
+    return !hasChange
         && settings
             .effective
             .getValue(Setting.TRANSACTION_ISOLATION)
@@ -188,8 +191,9 @@ public final class Transaction {
 
   /** Call before a statement that changes data or definitions chooses its snapshot. */
   public void beginChange() {
-    if (status == TransactionStatus.IDLE) {
-      hasImplicitChange = true;
+    // A REPEATABLE READ block refuses the change instead.
+    if (status == TransactionStatus.IDLE || (snapshot == null && !isRepeatableRead())) {
+      hasChange = true;
       releaseSnapshot();
     }
   }
@@ -291,7 +295,7 @@ public final class Transaction {
   /** Stages the drop of temporary tables, after {@link #stageDefinition}. */
   public void stageTemporaryDrops(List<Long> tableIds, QueryContext context) {
     hasMetadataChange |= !tableIds.isEmpty();
-    beginChange();
+    releaseSnapshot();
     stageLoads(tableIds::contains, context);
     database.stageChanges(
         Long.MAX_VALUE,
@@ -361,8 +365,9 @@ public final class Transaction {
   public void setValue(Setting setting, @Nullable String value, boolean local) {
     String newValue = value == null ? defaults.getValue(setting) : value;
     if (setting == Setting.TRANSACTION_ISOLATION
-        && snapshot != null
-        && !setting.parseValue(newValue).equals(SettingValues.REPEATABLE_READ)) {
+        && (setting.parseValue(newValue).equals(SettingValues.REPEATABLE_READ)
+            ? hasChange
+            : snapshot != null)) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
@@ -438,7 +443,7 @@ public final class Transaction {
     if (snapshot == null) {
       setValue(
           Setting.TRANSACTION_ISOLATION,
-          settings.effective.getValue(Setting.TRANSACTION_ISOLATION),
+          getSettings().getValue(Setting.TRANSACTION_ISOLATION),
           true);
     }
     startTime = getStartTime();
@@ -450,6 +455,12 @@ public final class Transaction {
    */
   public void recordLoadAttempt() {
     attemptedLoad = LoadSettings.of(getSettings());
+  }
+
+  /** Returns the load of CREATE TABLE AS, which neither has nor uses up the load settings. */
+  public TableLoad beginCreationLoad(
+      TableSchema table, List<Column> columns, QueryContext context) {
+    return changes.joinLoad(table, columns, LoadSettings.EMPTY, context);
   }
 
   /**
@@ -518,7 +529,7 @@ public final class Transaction {
   public void end(boolean keepsSettings) {
     List<LoadSettings> loads = changes.listLoadSettings();
     splitBatch = null;
-    if (keepsSettings && !loads.isEmpty()) {
+    if (keepsSettings && attemptedLoad != null && !loads.isEmpty()) {
       if (status == TransactionStatus.IDLE && !loads.getLast().values().isEmpty()) {
         retriedTableIds.addAll(changes.collectRetriedTableIds());
         if (SPLIT_BATCH_INPUT_COUNTS.contains(changes.getInputCount())) {
@@ -539,10 +550,11 @@ public final class Transaction {
     startTime = null;
     savepoints.clear();
     cursors.endTransaction(keepsSettings);
-    hasImplicitChange = false;
+    hasChange = false;
     hasQuery = false;
     hasMetadataChange = false;
     hasSavepointFailure = false;
+    expectsDriverRollback = false;
     releaseSnapshot();
     discardChanges(PendingChanges.Mark.START, 0, LoadTargets.Mark.START);
   }
@@ -568,12 +580,28 @@ public final class Transaction {
   /**
    * Records a failed SAVEPOINT, before {@link #fail}. A rollback to its name would reach an older
    * savepoint and discard acknowledged changes, so no savepoint remains.
+   *
+   * @param driverRollsBack whether the driver sends ROLLBACK now, unknown to its application
    */
-  public void recordSavepointFailure() {
+  public void recordSavepointFailure(boolean driverRollsBack) {
     if (status == TransactionStatus.IN_BLOCK) {
       hasSavepointFailure = true;
+      expectsDriverRollback = driverRollsBack;
       savepoints.clear();
     }
+  }
+
+  /**
+   * Runs ROLLBACK. Refuses that of a driver, whose application would commit only its later work.
+   */
+  public void rollBackBlock() {
+    if (expectsDriverRollback) {
+      expectsDriverRollback = false;
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "a failed SAVEPOINT has aborted the whole transaction; roll it back and repeat it");
+    }
+    end(false);
   }
 
   /** Rolls back a failed block for its COMMIT. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
-import dev.skipline.catalog.state.Erasure;
 import dev.skipline.catalog.state.LoadExpiry;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
@@ -110,12 +109,14 @@ final class RevivalCheck {
     TableSchema schema = state.getTable(commit.tableId()).schema();
     for (LoadRecord copy : copies) {
       String entries = requireNonNull(copy.findSourceSummary()).entries();
-      // Otherwise the purge of a table would stop the queries that fill its summary tables.
+      // The purge of a table must not stop the queries that fill its summary tables, nor that of a
+      // staging table all loads of a table without times.
       boolean mayRepeatSource =
           entries != null
               ? !matcher.get().findEntryMatches(copy, entries).isEmpty()
               : content.listSourceTableIds().isEmpty()
-                  && SourceLoads.hasOlderSource(copy, schema.id());
+                  && (schema.timeColumnId() != null
+                      || SourceLoads.hasOlderSource(copy, schema.id()));
       if (mayRepeatSource
           && commit.overwrite() == null
           && !commit.removedLoadIds().contains(copy.loadId())
@@ -158,28 +159,6 @@ final class RevivalCheck {
           "the load has rows of days whose load records have expired, so it may repeat a load whose rows were removed or erased; %s",
           PossibleDuplicates.EXPIRY_REMEDY);
     }
-  }
-
-  /**
-   * Returns the load records of {@code table} as if its erasures from below {@link
-   * LoadRecord#FEATURE_LEVEL} were repeated now, since nothing shows which rows those have seen.
-   */
-  static List<LoadRecord> listLoads(CatalogState state, Table table) {
-    long tableId = table.schema().id();
-    long lastErasureId =
-        state.erasures().erasures().stream()
-            .filter(erasure -> erasure.tableId() == tableId && erasure.isInLoadRecords() == null)
-            .mapToLong(Erasure::id)
-            .max()
-            .orElse(0);
-    return state.getLoads(tableId).values().stream()
-        .map(load ->
-            load.loadNumber() < lastErasureId
-                ? load.recordErasure(table)
-                : load.rootNumbers().stream().anyMatch(root -> root < lastErasureId)
-                    ? load.recordSupersededErasure()
-                    : load)
-        .toList();
   }
 
   /**

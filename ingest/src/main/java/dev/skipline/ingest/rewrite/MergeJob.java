@@ -66,7 +66,7 @@ final class MergeJob {
    * Returns the days whose merges it has built in vain. Call it once.
    *
    * @param blocksDeletes whether new DELETEs wait during the build too
-   * @param throttlingSlots see {@link WriteJob#throttleTasks}; null for no such limit
+   * @param throttlingSlots null unless it is a purge, which may use the loads' disk reserve; see {@link WriteJob#throttleTasks}
    */
   Set<DayKey> runMerges(boolean blocksDeletes, @Nullable NodeSlots throttlingSlots) {
     try (CatalogLease lease = catalog.readState()) {
@@ -79,6 +79,8 @@ final class MergeJob {
         WriteJob job = new WriteJob(catalog, client, tableId, true)) {
       if (throttlingSlots != null) {
         job.throttleTasks(throttlingSlots);
+      } else {
+        job.avoidLoadReserve();
       }
       if (blocksDeletes && !awaitReservations()) {
         return Set.copyOf(merges.keySet());
