@@ -66,7 +66,8 @@ final class MergeJob {
    * Returns the days whose merges it has built in vain. Call it once.
    *
    * @param blocksDeletes whether new DELETEs wait during the build too
-   * @param throttlingSlots null unless it is a purge, which may use the loads' disk reserve; see {@link WriteJob#throttleTasks}
+   * @param throttlingSlots null unless it is a purge, which may use the loads' disk reserve; see
+   *     {@link WriteJob#throttleTasks}
    */
   Set<DayKey> runMerges(boolean blocksDeletes, @Nullable NodeSlots throttlingSlots) {
     try (CatalogLease lease = catalog.readState()) {
