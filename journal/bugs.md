@@ -313,7 +313,7 @@ These later rows replace earlier ones of the same ID.
 | B3 (joins) | [fixed in WHERE and HAVING](bugs/B3-lost-guards.md); open in ON and after the first row | ConjunctOrderTest, SessionSemanticsTest | none | a failing query may run again |
 | N471 | [fixed](bugs/N471-backup-of-later-level.md) | UnrecordedErasuresTest (seen failing) | the tester's passes | the target must be finalized |
 | N472 | [fixed after finalize-upgrade](bugs/N472-backup-forgets-early-erasure.md) | UnrecordedErasuresTest (seen failing) | the tester's passes | more refused replacements after an old backup |
-| V17 (unknown IDs, times and expired days) | [fixed](bugs/V17-erased-rows-return.md), except for retried queries and overwrites, and data of 0.2.0 | RevivalTest | see the file | A copy with unknown IDs refuses new IDs in its days |
+| V17 (unknown IDs, times and expired days) | [fixed](bugs/V17-erased-rows-return.md), except for retried queries and overwrites, tables older than their source, and data of 0.2.0 | RevivalTest | see the file | A copy with unknown IDs refuses new IDs in its days |
 | N401 (limit) | [fixed](bugs/N401-odbc-commit-without-rows.md) | RequestOutcomeTest (seen failing) | none | The broker keeps inserted rows while a savepoint exists |
 | V14 (atomic batch) | [no fix is possible](bugs/V14-load-settings-outlive-failure.md) | RequestOutcomeTest (expected failure) | none | |
 | V33 | [fixed](bugs/V33-repair-skips-replaced-files.md) | `KnownFaultTest.repairCopiesReplacedFileOfOpenSnapshot`, `PartRelocationTest` | passes | a new field in the catalog's snapshot; repair copies more |

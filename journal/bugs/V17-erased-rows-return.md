@@ -104,15 +104,16 @@ A model, as a tester, found the last on processes too: after a swap with `AT TIM
 
 | Option | Why not |
 |---|---|
-| Refuse every ID whenever the list is missing | A staging table that has had 43 loads and is dropped would stop all loads with an ID into a table without a time column. In such a table, only a source older than it counts. |
+| Refuse every ID whenever the list is missing | A staging table that has had 43 loads and is dropped would stop all loads with an ID into a table without a time column. Only a source older than the table counts. |
 | A Bloom filter of the IDs | Each false positive fails a scheduled load, for ever in a table without a time column. |
 | The long list in every copy | 114 KiB per hourly query of 13 months of loads |
 
-A model that tested this fix found two gaps, which the tests now have. Local times east of UTC were of the day after the copy, and so passed for new. And the age of the source first counted in every table,
-which missed two tables that alternate.
+A model that tested this fix found two gaps. Local times east of UTC were of the day after the copy, and so passed for new; that is fixed. And the age of the source misses two tables that alternate.
+Ignoring the age in tables with a time column closed that, but then a correction through a temporary table refused later hourly loads, which is likelier. That change was undone
+(`correctionThroughATemporaryTableRefusesNoNewId`; `retryDoublesNoRowOfAnOlderTableWithUnknownIds` is an expected failure).
 
 **Tests.** In `RevivalTest`: `retryDoublesNoRowOfACopyOfManyLoads` (the former expected failure), `copyWithUnknownIdsRefusesEveryIdInItsDays`, `retryDoublesNoRowOfACopyThatMovesTimesBack`,
-`overwriteRevivesNoRowOfACopyThatFiltersLoadsAndShiftsTimes` and `copyRefusesTheDaysOfExpiredLoadRecords`. Only the first was seen to fail. The testers' three scripts failed, and now pass.
+`overwriteRevivesNoRowOfACopyThatFiltersLoadsAndShiftsTimes` and `copyRefusesTheDaysOfExpiredLoadRecords`. Only the first was seen to fail. The testers' two scripts for shifted times failed, and now pass.
 
 **Cost.** Up to 512 KiB more per pair of tables. A copy with unknown IDs refuses new IDs in its days; `COPY` without an ID and overwrites still work. A cast or `UNION ALL` counts as a change of times.
 

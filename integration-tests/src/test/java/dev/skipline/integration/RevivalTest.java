@@ -620,12 +620,11 @@ class RevivalTest {
   @CsvSource({"false, 23505", "true, 55000"})
   void copyWithUnknownIdsRefusesEveryIdInItsDays(boolean deletesRow, String expectedState)
       throws Exception {
-    String olderTable = deletesRow ? null : createTable();
     String table = createTableOfManyLoads(Route.COPY);
     if (deletesRow) {
       cluster.executeSql("DELETE FROM " + table + " WHERE id = 7");
     }
-    swapDatedRows(table, olderTable == null ? createTable() : olderTable);
+    swapDatedRows(table, createTable());
     List<String> rows = listRows(table);
     assertThat(sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a")))
         .isEqualTo(expectedState);
@@ -641,6 +640,34 @@ class RevivalTest {
     swapDatedRows(table, createTable());
     var _ = sendLoad(table, Request.of(Route.QUERY, List.of(FIRST), "a"));
     assertThat(listRows(table)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedFailure("V17")
+  void retryDoublesNoRowOfAnOlderTableWithUnknownIds() throws Exception {
+    String successor = createTable();
+    String table = createTableOfManyLoads(Route.COPY);
+    swapDatedRows(table, successor);
+    var _ = sendLoad(table, Request.of(Route.COPY, List.of(FIRST), "a"));
+    assertThat(listRows(table)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void correctionThroughATemporaryTableRefusesNoNewId() throws Exception {
+    String table = createTableOfManyLoads(Route.COPY);
+    try (Connection connection = cluster.connect()) {
+      // A later load of a table is too small to list the IDs.
+      TestCluster.executeSql(connection, "CREATE TEMP TABLE corrected AS TABLE " + table + " LIMIT 0");
+      TestCluster.executeSql(connection, "INSERT INTO corrected SELECT * FROM " + table + " WHERE id = 7");
+      TestCluster.executeSql(
+          connection,
+          "DELETE FROM %1$s WHERE id = 7; INSERT INTO %1$s TABLE corrected; DROP TABLE corrected".formatted(table));
+    }
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(OTHER.getFirst()), "b"))).isEqualTo(SUCCESS);
+    swapTable(table, Swap.PURGING_SOURCE);
+    Input late = new Input(200, OLD_DAY, "late");
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(late), "c"))).isEqualTo(SUCCESS);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(OTHER.getFirst()), "b"))).isEqualTo("23505");
   }
 
   /** Replaces {@code table} with a copy that is too small to list its load IDs. */

@@ -110,13 +110,12 @@ final class RevivalCheck {
     for (LoadRecord copy : copies) {
       String entries = requireNonNull(copy.findSourceSummary()).entries();
       // The purge of a table must not stop the queries that fill its summary tables, nor that of a
-      // staging table all loads of a table without times.
+      // staging table the loads of its target.
       boolean mayRepeatSource =
           entries != null
               ? !matcher.get().findEntryMatches(copy, entries).isEmpty()
               : content.listSourceTableIds().isEmpty()
-                  && (schema.timeColumnId() != null
-                      || SourceLoads.hasOlderSource(copy, schema.id()));
+                  && SourceLoads.hasOlderSource(copy, schema.id());
       if (mayRepeatSource
           && commit.overwrite() == null
           && !commit.removedLoadIds().contains(copy.loadId())

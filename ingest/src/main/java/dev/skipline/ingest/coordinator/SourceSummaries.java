@@ -118,7 +118,7 @@ final class SourceSummaries {
       // A load that was replaced since is among the superseded content of its ID.
       boolean hasAllLoads = readLoads.size() == source.getValue().size();
       (hasAllLoads ? readLoads : loads).forEach(load -> summary.addEntries(load, !hasAllLoads));
-      loads.forEach(load -> summary.addHistory(load, sourceId == tableId));
+      loads.forEach(load -> summary.addHistory(load, sourceId, sourceId == tableId));
       long sourceRowCount =
           readLoads.stream().mapToLong(load -> load.rowCount() - load.countDeletedRows()).sum();
       isSelective |=
@@ -174,13 +174,16 @@ final class SourceSummaries {
    * @param isInSameTable whether the copy's table has {@code load}, which then shows its own
    *     deleted rows
    */
-  private void addHistory(LoadRecord load, boolean isInSameTable) {
+  private void addHistory(LoadRecord load, long sourceId, boolean isInSameTable) {
     LoadedFiles files = load.files();
     listNames(load).forEach(name -> loadKeys.addItems(computeKey(name)));
     addTimes(load.origin());
     SourceSummary sources = load.findSourceSummary();
     if (sources != null) {
-      loadKeys.addItems(sources.loadKeys());
+      // The unknown IDs of a staging table restrict neither the source nor its copy.
+      if (sources.loadKeys() != null || SourceLoads.hasOlderSource(load, sourceId)) {
+        loadKeys.addItems(sources.loadKeys());
+      }
       addTimes(sources.firstTime(), sources.lastTime());
     }
     if (isInSameTable) {
@@ -267,7 +270,7 @@ final class SourceSummaries {
         resultsByTable.put(
             sourceId,
             loads == null
-                || loads.stream().anyMatch(load -> hasUnknownIds(state, load, resultsByTable)));
+                || loads.stream().anyMatch(load -> SourceLoads.hasOlderSource(load, sourceId) && hasUnknownIds(state, load, resultsByTable)));
       }
       if (resultsByTable.getOrDefault(sourceId, false)) {
         return true;
