@@ -657,17 +657,22 @@ class RevivalTest {
     String table = createTableOfManyLoads(Route.COPY);
     try (Connection connection = cluster.connect()) {
       // A later load of a table is too small to list the IDs.
-      TestCluster.executeSql(connection, "CREATE TEMP TABLE corrected AS TABLE " + table + " LIMIT 0");
-      TestCluster.executeSql(connection, "INSERT INTO corrected SELECT * FROM " + table + " WHERE id = 7");
+      TestCluster.executeSql(
+          connection, "CREATE TEMP TABLE corrected AS TABLE " + table + " LIMIT 0");
+      TestCluster.executeSql(
+          connection, "INSERT INTO corrected SELECT * FROM " + table + " WHERE id = 7");
       TestCluster.executeSql(
           connection,
-          "DELETE FROM %1$s WHERE id = 7; INSERT INTO %1$s TABLE corrected; DROP TABLE corrected".formatted(table));
+          "DELETE FROM %1$s WHERE id = 7; INSERT INTO %1$s TABLE corrected; DROP TABLE corrected"
+              .formatted(table));
     }
-    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(OTHER.getFirst()), "b"))).isEqualTo(SUCCESS);
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(OTHER.getFirst()), "b")))
+        .isEqualTo(SUCCESS);
     swapTable(table, Swap.PURGING_SOURCE);
     Input late = new Input(200, OLD_DAY, "late");
     assertThat(sendLoad(table, Request.of(Route.COPY, List.of(late), "c"))).isEqualTo(SUCCESS);
-    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(OTHER.getFirst()), "b"))).isEqualTo("23505");
+    assertThat(sendLoad(table, Request.of(Route.COPY, List.of(OTHER.getFirst()), "b")))
+        .isEqualTo("23505");
   }
 
   /** Replaces {@code table} with a copy that is too small to list its load IDs. */

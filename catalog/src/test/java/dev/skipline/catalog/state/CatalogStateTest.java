@@ -159,7 +159,8 @@ class CatalogStateTest {
     createIndex();
     catalog.submitCommand(new CatalogCommand.RaiseFeatureLevel(RowConflicts.FEATURE_LEVEL));
     Commit build = prepareRewrite(List.of(), INDEX, 10, load).withYield(catalog.getState());
-    catalog.submitCommand(new CatalogCommand.ReserveLoads(catalog.beginWrite(), List.of(load), false));
+    catalog.submitCommand(
+        new CatalogCommand.ReserveLoads(catalog.beginWrite(), List.of(load), false));
     assertRejected(build, "yields");
   }
 

@@ -270,7 +270,10 @@ final class SourceSummaries {
         resultsByTable.put(
             sourceId,
             loads == null
-                || loads.stream().anyMatch(load -> SourceLoads.hasOlderSource(load, sourceId) && hasUnknownIds(state, load, resultsByTable)));
+                || loads.stream()
+                    .anyMatch(load ->
+                        SourceLoads.hasOlderSource(load, sourceId)
+                            && hasUnknownIds(state, load, resultsByTable)));
       }
       if (resultsByTable.getOrDefault(sourceId, false)) {
         return true;

@@ -226,7 +226,8 @@ class RequestOutcomeTest {
       for (int id = 0; id < 220; id++) {
         executeSql(
             connection,
-            "SAVEPOINT s; INSERT INTO outcome_rows VALUES (%d, repeat('x', 1000000)); RELEASE s".formatted(id));
+            "SAVEPOINT s; INSERT INTO outcome_rows VALUES (%d, repeat('x', 1000000)); RELEASE s"
+                .formatted(id));
       }
       executeSql(connection, "COMMIT");
     }
