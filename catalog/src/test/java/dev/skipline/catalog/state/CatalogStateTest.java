@@ -30,7 +30,7 @@ class CatalogStateTest {
   private static final int BASE = Projection.BASE_ID;
   private static final int INDEX = 1;
 
-  private final TestCatalog catalog = new TestCatalog(5, 3);
+  private TestCatalog catalog = new TestCatalog(5, 3);
   private int nextFileIndex;
   private int partDay = DAY;
 
@@ -162,6 +162,22 @@ class CatalogStateTest {
     catalog.submitCommand(
         new CatalogCommand.ReserveLoads(catalog.beginWrite(), List.of(load), false));
     assertRejected(build, "yields");
+  }
+
+  /** An expected failure of V31. */
+  @Test
+  void backgroundCommitYieldsBeforeTheUpgradeIsFinalized() {
+    catalog = new TestCatalog(5, 3, RowConflicts.FEATURE_LEVEL - 1);
+    createTable();
+    long first = commitLoad("a", BASE);
+    long second = commitLoad("b", BASE);
+    Commit merge =
+        prepareRewrite(listParts(BASE), BASE, 20, first, second).withYield(catalog.getState());
+    catalog.submitCommand(
+        new CatalogCommand.ReserveLoads(catalog.beginWrite(), List.of(first), false));
+    assertThatThrownBy(() -> assertRejected(merge, "yields"), "V31 no longer fails")
+        .isInstanceOf(AssertionError.class);
+    assertThat(listParts(BASE)).hasSize(1);
   }
 
   private SqlException getRejection(Commit commit) {

@@ -11,6 +11,7 @@ import com.google.common.collect.Lists;
 import dev.skipline.cli.client.ConnectionUrl;
 import dev.skipline.cli.load.LoadClient;
 import dev.skipline.cli.load.LoadRequest;
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
@@ -433,6 +434,24 @@ class NameResolutionTest {
           threads.invokeAll(Lists.transform(shards, NameResolutionTest::prepareShardCommit))) {
         assertThatThrownBy(outcome::get).cause().hasFieldOrPropertyWithValue("SQLState", "40001");
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("V3")
+  void shardAfterASwapThatDropsTheTableFailsAtOnce() throws Exception {
+    executeSql(admin, "CREATE TABLE plain (id int)");
+    try (Connection first = cluster.connect();
+        Connection second = cluster.connect()) {
+      executeSql(first, "BEGIN; SET skipline.load_id = 'first'");
+      copyIn(first, "vault.plain FROM STDIN (SHARD '0/2')", "0\n");
+      executeSql(admin, "DROP TABLE plain; CREATE TABLE plain (id int)");
+      executeSql(second, "BEGIN; SET skipline.load_id = 'first'");
+      copyIn(second, "vault.plain FROM STDIN (SHARD '1/2')", "1\n");
+      executeSql(second, "SET statement_timeout = '3s'");
+      assertThatThrownBy(prepareShardCommit(first)::call).isInstanceOf(SQLException.class);
+      assertThatThrownBy(prepareShardCommit(second)::call)
+          .hasFieldOrPropertyWithValue("SQLState", "40001");
     }
   }
 
