@@ -24,6 +24,7 @@ Found by models, as testers of limits and of recorded histories.
 
 **Failed at first.** A model, as the tester of this fix, found that the barrier also blocked the second `DELETE` of a transaction for whose reservation the merge was waiting.
 The `DELETE`s stalled for 2 to 18 s, and the erasure still starved. A transaction with a staged removal from the table now passes the barrier.
+The tester also held a `DELETE` for 70 s by pausing a node while a merge held the barrier, since background writes wait 30 s for a silent node. A holder now has the stall detector of loads.
 
 **Rejected.** A barrier alone needs no transfer, but would stop `DELETE`s for the whole of each merge, and a purge is throttled. Carrying each row's position through the sort
 would add a column to every run and a map of positions to every segment, for the few merges that meet a `DELETE`.

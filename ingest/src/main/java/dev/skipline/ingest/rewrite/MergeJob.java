@@ -83,7 +83,7 @@ final class MergeJob {
       } else {
         job.avoidLoadReserve();
       }
-      if (blocksDeletes && !awaitReservations()) {
+      if (blocksDeletes && !awaitReservations(job)) {
         return Set.copyOf(merges.keySet());
       }
       // An erasure that this state lacks has a greater ID than the write. It therefore covers each
@@ -132,7 +132,7 @@ final class MergeJob {
   /** Returns whether it has committed the merges that remain. */
   private boolean commitMerges(WriteJob job, Table sourceTable) {
     for (int attempt = 1; attempt <= MAX_COMMIT_ATTEMPTS; attempt++) {
-      if (attempt > 1 && !awaitReservations()) {
+      if (attempt > 1 && !awaitReservations(job)) {
         return false;
       }
       try (CatalogLease lease = catalog.readState()) {
@@ -191,7 +191,9 @@ final class MergeJob {
   }
 
   /** The wait also ends once other writes have replaced a source of each merge. */
-  private boolean awaitReservations() {
+  private boolean awaitReservations(WriteJob job) {
+    // Clients wait for the job from now on.
+    job.detectStallsPromptly();
     return barrier.awaitReservations(
         listDays(),
         state ->

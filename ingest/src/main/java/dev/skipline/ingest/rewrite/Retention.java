@@ -152,8 +152,8 @@ public final class Retention {
       return;
     }
     try (DeletionBarrier barrier = new DeletionBarrier(catalog, tableId)) {
-      if ((contendedTableIds.remove(tableId) || !writeIds.isEmpty())
-          && !barrier.awaitReservations(days, _ -> false, context)) {
+      boolean blocksDeletes = contendedTableIds.remove(tableId) || !writeIds.isEmpty();
+      if (blocksDeletes && !barrier.awaitReservations(days, _ -> false, context)) {
         return;
       }
       try (CatalogLease lease = catalog.readState()) {
@@ -161,7 +161,7 @@ public final class Retention {
         Table table = state.getTable(tableId);
         Expiry expiry = Expiry.find(table);
         if (expiry != null) {
-          commitExpiry(state, table, expiry);
+          commitExpiry(state, table, expiry, blocksDeletes);
         }
       }
     } catch (SqlException failure) {
@@ -172,11 +172,11 @@ public final class Retention {
     }
   }
 
-  private void commitExpiry(CatalogState state, Table table, Expiry expiry) {
+  private void commitExpiry(CatalogState state, Table table, Expiry expiry, boolean blocksDeletes) {
     if (!expiry.strayParts.isEmpty()) {
       PlacementInput.checkAcceptsFiles(state);
     }
-    try (WriteJob job = new WriteJob(catalog, client, table.schema().id(), true)) {
+    try (WriteJob job = new WriteJob(catalog, client, table.schema().id(), !blocksDeletes)) {
       RewritePlan plan = new RewritePlan();
       plan.removeParts(expiry.dayParts);
       List<Part> addedParts = new ArrayList<>();

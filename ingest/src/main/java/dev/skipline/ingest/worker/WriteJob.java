@@ -502,6 +502,11 @@ public final class WriteJob implements AutoCloseable {
     }
   }
 
+  /** Makes a background write give up on a silent node as soon as one that a client waits for. */
+  public void detectStallsPromptly() {
+    stallDetector = StallDetector.createPrompt(client);
+  }
+
   /** Makes the write wait for a silent node as long as a background write does. */
   public void tolerateStalls() {
     stallDetector = StallDetector.createTolerant(client);
