@@ -30,8 +30,10 @@ The tester also held a `DELETE` for 70 s by pausing a node while a merge held th
 would add a column to every run and a map of positions to every segment, for the few merges that meet a `DELETE`.
 
 **Tests.** `KnownFaultTest.directoryOfAbortedLoadIsDeletedAfterTransientFailure` was the expected failure. `ErasureTest.erasuresAndIndexBuildsFinishBesideContinuousDeletes` is new.
+It failed once in CI, because it allowed only one of the two messages with which its own `CREATE INDEX` fails a concurrent transaction. It now allows `40001` from the start of that statement, and none before.
 
 **Cases.** `repeated_deletes_starve_erasure_and_compaction` and `erasure_blocked_by_leaked_write_directory` pass.
 
 **Cost.** A `DELETE` can wait for a barrier: normally for another `DELETE`, and at worst for one attempt of a rewrite, or for 20 s if the barrier's holder crashes.
+On 30 nodes at 1,800 queries a second, single-row `DELETE`s waited 38 s and more for the second attempt of an erasure over all days. Repeating only the days that changed would shorten that, and is not done.
 A merge that meets a new reservation keeps its job for up to a minute. `write.match` has a new field, from feature level 6.

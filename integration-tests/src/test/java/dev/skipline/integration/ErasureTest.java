@@ -193,6 +193,7 @@ class ErasureTest {
             .map("DELETE FROM busy WHERE number = '%s' WITH PURGE"::formatted)
             .toList();
     AtomicInteger nextTower = new AtomicInteger();
+    AtomicBoolean hasBegunDdl = new AtomicBoolean();
     AtomicBoolean isStopped = new AtomicBoolean();
     Callable<Void> deleteTowers =
         () -> {
@@ -203,6 +204,7 @@ class ErasureTest {
           while (!isStopped.get()) {
             // The second statement runs while a merge waits for the transaction's reservation.
             executeBesideDdl(
+                hasBegunDdl,
                 "DELETE FROM busy WHERE tower = %d; DELETE FROM busy WHERE tower = %d"
                     .formatted(nextTower.getAndIncrement(), nextTower.getAndIncrement()));
           }
@@ -211,7 +213,7 @@ class ErasureTest {
     Callable<Void> deleteNothing =
         () -> {
           while (!isStopped.get()) {
-            executeBesideDdl("DELETE FROM busy WHERE tower % 2 = 3");
+            executeBesideDdl(hasBegunDdl, "DELETE FROM busy WHERE tower % 2 = 3");
           }
           return null;
         };
@@ -221,6 +223,7 @@ class ErasureTest {
         cluster.waitUntilResult(
             "SELECT count(*) FROM system.erasures WHERE table_name = 'busy' AND state = 'complete'",
             "4");
+        hasBegunDdl.set(true);
         cluster.executeSql("CREATE INDEX ON busy (tower)");
       } finally {
         isStopped.set(true);
@@ -245,16 +248,16 @@ class ErasureTest {
     }
   }
 
-  /** Repeats {@code sql} if a change of the table's definition has failed its transaction. */
-  private static void executeBesideDdl(String sql) throws Exception {
+  /** Repeats {@code sql} after a conflict, which only another session's DDL may cause. */
+  private static void executeBesideDdl(AtomicBoolean hasBegunDdl, String sql) throws Exception {
     while (true) {
       try {
         cluster.executeSql(sql);
         return;
       } catch (SQLException failure) {
-        assertThat((Throwable) failure)
-            .hasFieldOrPropertyWithValue("SQLState", "40001")
-            .hasMessageContaining("indexes or materialized views");
+        if (!hasBegunDdl.get() || !"40001".equals(failure.getSQLState())) {
+          throw failure;
+        }
       }
     }
   }
