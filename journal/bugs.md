@@ -319,8 +319,8 @@ These later rows replace earlier ones of the same ID.
 | V33 | [fixed](bugs/V33-repair-skips-replaced-files.md) | `KnownFaultTest.repairCopiesReplacedFileOfOpenSnapshot`, `PartRelocationTest` | passes | a new field in the catalog's snapshot; repair copies more |
 | N405 | [fixed](bugs/N405-hung-reads-block-loads.md) | `KnownFaultTest.nodeWhoseReadsHangIsNotReady`, `HungDiskTest` | not rerun | a probe reads one block in 5 s |
 | V30 | [fixed](bugs/V30-deletes-starve-compaction.md) | `ErasureTest.erasuresAndIndexBuildsFinishBesideContinuousDeletes`, `KnownFaultTest.directoryOfAbortedLoadIsDeletedAfterTransientFailure` | both pass | a `DELETE` can wait for a rewrite |
-| V40 | [fixed](bugs/V40-needless-errors-of-concurrent-changes.md) | LoadOutcomeTest, ConflictTest, RequestOutcomeTest | see the file | |
-| V41 | [fixed](bugs/V41-misreported-state.md) | RangeOverwriteTest, LostFileTest, StatementMetricsTest, WorkloadGroupTest | see the file | An overwrite reads two columns of the merged parts in its range |
+| V40 | [fixed](bugs/V40-needless-errors-of-concurrent-changes.md) | LoadOutcomeTest, ConflictTest, RequestOutcomeTest | 4 pass | |
+| V41 | [fixed](bugs/V41-misreported-state.md) | RangeOverwriteTest, LostFileTest, StatementMetricsTest, WorkloadGroupTest | 4 pass | An overwrite reads two columns of the merged parts in its range |
 | N212 (many loads) | [fixed](bugs/N212-load-incomplete-through-shared-part.md) | RemovalLineageTest (seen failing) | none | One scan instead of a copy per load |
 | N417 | [fixed](bugs/N417-isolation-change-hides-own-rows.md) | RequestOutcomeTest | see the file | |
 | N418 | [fixed](bugs/N418-odbc-continues-after-failed-savepoint.md) | test_drivers.py | see the file | |

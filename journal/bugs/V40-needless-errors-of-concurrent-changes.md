@@ -10,4 +10,4 @@ Found by models, as testers. The `DELETE` beside a restore is in [V31](V31-lone-
 | A load got `42P01` during a swap | Its table was dropped. | `40001` if another table has the name, so that a retry can succeed. | `RequestOutcomeTest.loadConflictsWithTheReplacementOfItsTable` |
 | 700 tables exceeded a log entry | Each load added its authorizations to those of `COMMIT`, so their number was quadratic. | They last only for that load. | `ConflictTest.transactionInsertsIntoHundredsOfTables` |
 
-**Cases.** `set_replicas_fails_running_loads`, `create_index_fails_on_concurrent_cluster_by_change`, `accumulated_authorizations_refuse_multi_table_commit`, and the tester's `load_during_swap_gets_undefined_table`.
+**Cases.** `set_replicas_fails_running_loads`, `create_index_fails_on_concurrent_cluster_by_change`, `accumulated_authorizations_refuse_multi_table_commit`, and the tester's `load_during_swap_gets_undefined_table` pass. Only the first test was seen to fail, in its earlier form.

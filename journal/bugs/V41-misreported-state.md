@@ -13,4 +13,4 @@ The counts are the new stored fields `Commit.retainedRows` and `OverwriteHistory
 
 **Cost.** An overwrite reads the load numbers and times of the merged parts in its range (not timed). If one is unreadable, it commits without counts, and the column is NULL, as after an overwrite of 0.2.0.
 
-**Cases.** `overwritten_row_count_on_wrong_load`, `refused_resend_marks_complete_load_incomplete`, `skipped_load_counted_as_class_58_error`, `stale_workload_group_timeout`.
+**Cases.** `overwritten_row_count_on_wrong_load`, `refused_resend_marks_complete_load_incomplete`, `skipped_load_counted_as_class_58_error`, `stale_workload_group_timeout` pass. Only the first test was seen to fail, in its earlier form.
