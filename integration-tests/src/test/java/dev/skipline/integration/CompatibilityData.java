@@ -231,6 +231,7 @@ final class CompatibilityData {
     writeLoadRecords(cluster, CompatibilityLoadRecords.SCHEMAS.getFirst());
     CompatibilityChanges.writeSchema(cluster, CompatibilityChanges.SNAPSHOT_SCHEMA);
     try (Connection connection = cluster.connect();
+        var _ = CompatibilityCopies.releasePart(cluster);
         var _ = CompatibilityBackups.beginBackupAndRestore(cluster)) {
       for (int entry = 0; entry < ENTRIES_PER_CATALOG_SNAPSHOT; entry++) {
         TestCluster.executeSql(connection, "ALTER TABLE events SET (retention_days = 0)");
@@ -275,6 +276,7 @@ final class CompatibilityData {
 
   private static void writeLoadRecords(TestCluster cluster, String schema) throws Exception {
     CompatibilityLoadRecords.writeTables(cluster, schema);
+    CompatibilityCopies.writeTables(cluster, schema);
     CompatibilityCommands.writeCommands(cluster, schema);
   }
 

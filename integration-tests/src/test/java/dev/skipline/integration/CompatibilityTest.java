@@ -33,7 +33,8 @@ class CompatibilityTest {
     "protocol-4.tar.zst, 4, 6",
     "protocol-5.tar.zst, 5, 28",
     "protocol-6.tar.zst, 6, 72",
-    "protocol-6-learned-deletions.tar.zst, 6, 74"
+    "protocol-6-learned-deletions.tar.zst, 6, 74",
+    CompatibilityCopies.ARCHIVE_NAME + ", 6, 80"
   })
   void opensArchivedDataDirectory(String archiveName, int protocolVersion, String loadVersion)
       throws Exception {
@@ -44,6 +45,9 @@ class CompatibilityTest {
       cluster.startAllNodes();
       if (protocolVersion >= 6) {
         CompatibilityCommands.assertCommands(cluster);
+      }
+      if (archiveName.equals(CompatibilityCopies.ARCHIVE_NAME)) {
+        CompatibilityCopies.assertTables(cluster);
       }
       if (protocolVersion >= 3) {
         assertCallsAndRemoval(cluster);

@@ -316,7 +316,8 @@ class PruningHazardTest extends DifferentialTestBase {
   void topNRespectsNullOrderAndLimitCountsMatches() throws Exception {
     createTable(
         "integer", "n", "nullif(n, 77) + 5000", "n / 2 + 10000", "n + 20000", "10000", "-n");
-    for (String order : List.of("", "DESC", "NULLS FIRST", "DESC NULLS LAST")) {
+    List<String> orders = List.of("", "DESC", "NULLS FIRST", "DESC NULLS LAST");
+    for (String order : orders) {
       for (String filter : List.of("true", "payload % 100 = 0", "v IS DISTINCT FROM 22500")) {
         for (String limit : List.of("1", "3 OFFSET 2499", "2502")) {
           session.compareRows(
@@ -334,6 +335,16 @@ class PruningHazardTest extends DifferentialTestBase {
                   + ") AS limited");
         }
       }
+    }
+    // Each node has a threshold of its own, so routing can make them read all of the six loads.
+    // These days are read last, and each lies within the range of the later ones.
+    for (int age = 1; age <= 16; age++) {
+      session.loadQueryResult(
+          "hazard",
+          "SELECT date '2024-01-01' - %d, hashint4(n * 100 - %1$d), 10000 + (n %% 2 * 2 - 1) * (100 - %1$d) FROM generate_series(1, %d) AS n"
+              .formatted(age, ROWS_PER_LOAD));
+    }
+    for (String order : orders) {
       session.assertPrunes(
           "SELECT v, payload FROM hazard ORDER BY v " + order + ", payload LIMIT 5");
     }
