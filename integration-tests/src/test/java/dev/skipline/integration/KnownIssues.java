@@ -1,5 +1,6 @@
 package dev.skipline.integration;
 
+import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.rpc.Empty;
@@ -8,7 +9,6 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -29,17 +29,11 @@ final class KnownIssues {
     }
   }
 
-  /** The {@code cluster} must have a single catalog member. */
   static CatalogState readCatalogState(TestCluster cluster) throws IOException {
     var access = cluster.getLocalCluster().getCatalogAccess();
-    try (RpcClient rpc = new RpcClient(access.readClusterSecret())) {
-      return rpc.call(
-              access.listMembers().getFirst(),
-              CatalogProtocol.GET_SNAPSHOT,
-              Empty.INSTANCE,
-              Duration.ofMinutes(1))
-          .join()
-          .toState();
+    try (RpcClient rpc = new RpcClient(access.readClusterSecret());
+        CatalogClient catalog = new CatalogClient(rpc, access.listMembers())) {
+      return catalog.callLeader(CatalogProtocol.GET_SNAPSHOT, Empty.INSTANCE).toState();
     }
   }
 
