@@ -327,3 +327,4 @@ These later rows replace earlier ones of the same ID.
 | N419 | [fixed](bugs/N419-create-table-as-uses-up-load-id.md) | RequestOutcomeTest | see the file | The load of CREATE TABLE AS has no name |
 | N473 | [fixed](bugs/N473-old-broker-outlives-finalize.md) | RpcTest (seen failing) | the tester's passes | |
 | N474 | [fixed; the cause is inferred](bugs/N474-stale-ping-moves-leader.md) | ConnectivityMonitorTest (failed 1 of 150) | none | a change of leader up to 2 s later |
+| N475 | [test replaced](bugs/N475-top-n-test-depends-on-routing.md) | PruningHazardTest | none | |
