@@ -13,6 +13,11 @@
 A join is slower than a few pruned lookups in a large table. So a keyed `LATERAL` stays a query per key if its input has over 20,000 rows per left row, after the
 conjuncts of `WHERE` on the left input. That ratio is an estimate and was not tuned. A `generate_series` counts as a few rows however long it is.
 
+**Found in the fix,** by a model as a tester, who saw no wrong answer in 6,950 generated statements:
+
+- Below an outer `LIMIT 10`, the join computed every key, and an `array_agg` of a large key without a left row failed with `53200`. The estimate now applies that limit, and such aggregates stay a query per key.
+- A batch of 4,096 series of timestamps exceeded the memory. An evenly spaced series is now computed on demand, like one of integers.
+
 **Tests.** `LargeSubqueryTest`, `SqlFeatureDifferentialTest.lateralFormsMatch` and `membershipInManyValuesMatches`, and `lateral-and-recursive.sql`.
 The first and third symptom had expected failures, and the second and fifth were reproduced on the earlier build.
 

@@ -6,7 +6,7 @@
 
 A cursor or portal is one running statement, whose timer started at `DECLARE`. The timer now stops when the result is suspended, and starts anew with the next fetch.
 A group's `max_statement_timeout` still covers the whole life of the cursor, since it bounds what a member can hold. After the first suspension, requests to
-storage nodes carry only that deadline. A request that was sent before it keeps the first one.
+storage nodes carry only that deadline. A request that was sent before it keeps the first one. A model, as a tester, then found that a fetch ignored a later `SET`; it now reads the current setting.
 
 **Test.** `SessionSemanticsTest.statementTimeoutAppliesToEachFetch`. The case `cursor-idle-time-counts-toward-timeout-a` failed before.
 `BrokerMemoryTest.cancelAndTimeoutReleaseIdleResults` expected `statement_timeout` to free an idle portal, and failed in CI. It now sets the same 5 s as `max_statement_timeout`,

@@ -8,3 +8,4 @@
   `GROUP BY` key then differed between the copies, which turned a refusal into a wrong answer.
 - **Test:** Six queries in `grouping-sets.sql`, one of them with a volatile key, and `test_adbc_lists_columns_and_constraints`. They replace an expected failure.
 - **Cost:** Such a query sorts as many copies of its input as it has orders.
+- **Also fixed:** A model, as a tester, found that the `ORDER BY` of an aggregate failed for rows that its `FILTER` omits. The filter now guards such a key, unless it is volatile.

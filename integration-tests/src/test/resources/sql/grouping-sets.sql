@@ -49,3 +49,4 @@ SELECT array_agg(kind ORDER BY id)::text, array_agg(id ORDER BY kind, id)::text,
 SELECT id, (SELECT string_agg(d.kind, ',' ORDER BY d.id) || string_agg(d.kind, ',' ORDER BY d.id DESC) || count(*) FROM calls d WHERE d.tower = c.tower) FROM calls c WHERE id < 5
 SELECT bool_and(a = b), sum(n) FROM (SELECT array_agg(id ORDER BY id + 1) a, array_agg(id ORDER BY id + 2) b, count(*) n FROM calls GROUP BY floor(random() * 5)) g
 SELECT region, array_agg(cost ORDER BY -cost), array_agg(cost ORDER BY cost % 7, cost) FILTER (WHERE NULL), count(*) FILTER (WHERE false), count(*), sum(height) FROM towers JOIN repairs USING (tower) GROUP BY 1 HAVING region > 'r0'
+SELECT kind, array_agg(id ORDER BY 100 / tower, id) FILTER (WHERE tower <> 0), array_agg(id ORDER BY 100 / seconds DESC, id) FILTER (WHERE seconds > 0 AND dropped), count(*) FROM calls WHERE id < 110 GROUP BY 1

@@ -38,3 +38,6 @@ SELECT t.tower, id FROM towers t, LATERAL (SELECT id, tower FROM calls WHERE tow
 SELECT tower, n FROM towers FULL JOIN repairs USING (tower), generate_series(1, tower % 3) n
 SELECT tower, id FROM towers FULL JOIN repairs USING (tower) LEFT JOIN LATERAL (SELECT id FROM calls c WHERE c.tower = coalesce(towers.tower, 0) ORDER BY id LIMIT 1) l ON true
 SELECT code, l.*, l.c = 'a ' FROM shifts, LATERAL (SELECT code AS c, code || '|' AS d, (SELECT count(*) FROM shifts s WHERE s.code < shifts.code)) l
+SELECT t.tower, l.* FROM towers t, LATERAL (SELECT array_agg(id ORDER BY -id) FROM (SELECT id FROM calls WHERE tower = t.tower ORDER BY id LIMIT 3) s) l
+SELECT id, n FROM calls, generate_series(start_time, start_time + interval '1 day' * (id - 2), interval '7 hours' * (2 * (id % 2) - 1)) n WHERE id < 6
+SELECT id, n FROM calls, generate_series(start_time + interval '30 days', start_time + interval '1 month' * id, '1 month') n WHERE id < 6

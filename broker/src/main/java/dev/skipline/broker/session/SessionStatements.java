@@ -65,6 +65,11 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
   }
 
   @Override
+  public long getTimeoutMillis() {
+    return transaction.getSettings().getTimeoutMillis();
+  }
+
+  @Override
   public int getProcessId() {
     return session.getProcessId();
   }

@@ -407,7 +407,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     isSuspended = true;
     lock.lock();
     try {
-      if (!finished && !isTimeoutPaused && settings.getTimeoutMillis() > 0) {
+      if (!finished && !isTimeoutPaused) {
         isTimeoutPaused = true;
         long remainingMillis = getRemainingMillis(groupTimeoutMillis);
         // A request to a storage node may outlast the fetch that sends it.
@@ -434,7 +434,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       if (isTimeoutPaused && !finished) {
         isTimeoutPaused = false;
         scheduleTimeout(
-            limitTimeout(settings.getTimeoutMillis(), getRemainingMillis(groupTimeoutMillis)));
+            limitTimeout(owner.getTimeoutMillis(), getRemainingMillis(groupTimeoutMillis)));
       }
       return CpuScheduler.getShared()
           .callScheduled(context.getAccount(), () -> context.callBound(step));

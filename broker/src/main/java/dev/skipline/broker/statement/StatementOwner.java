@@ -24,6 +24,9 @@ public interface StatementOwner {
 
   int getProcessId();
 
+  /** Returns the session's current {@code statement_timeout}; 0 for none. */
+  long getTimeoutMillis();
+
   @Nullable String getClientHost();
 
   WorkloadGroup resolveGroup(WorkloadSettings workloads);

@@ -6,6 +6,7 @@ import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +22,7 @@ class LargeSubqueryTest {
           """
           generate_series(1, 2000000) n, unnest(ARRAY[n, -n]) m | 4000000
           generate_series(1, 2000000) n LEFT JOIN generate_series(1, n % 3) m ON true | 2666667
+          generate_series(1, 4096) n, generate_series(timestamp '2027-01-01' + n * interval '1 s', '2027-01-04', '1 min') m | 17556952
           generate_series(1, 2000000) n, LATERAL (SELECT n * 2 AS m) l WHERE m > 2 | 1999999
           generate_series(0, 1999999) n, LATERAL (SELECT id FROM numbers WHERE bucket = n ORDER BY id LIMIT 2) l | 20
           generate_series(0, 1999999) n, LATERAL (SELECT count(*) AS c FROM numbers WHERE bucket = n) l WHERE c = 0 | 1999990
@@ -45,6 +47,26 @@ class LargeSubqueryTest {
       assertThat(failure.getSQLState()).isNotEqualTo("53200");
       throw failure;
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          l.* | id FROM numbers WHERE bucket = n.id ORDER BY id LIMIT 1 | | true
+          l.* | id FROM numbers WHERE bucket = n.id ORDER BY id LIMIT 1 | LIMIT 2 | false
+          l.* | id FROM numbers WHERE bucket = n.id ORDER BY id LIMIT 1 | WHERE n.id = 2 | false
+          count(*) | id FROM numbers WHERE bucket = n.id ORDER BY id LIMIT 1 | LIMIT 2 | true
+          l.* | array_agg(id) FROM numbers WHERE bucket = n.id | | false
+          """)
+  void joinsALateralItemOnlyIfManyKeysAreNeeded(
+      String outputs, String item, String clause, boolean isJoin) throws Exception {
+    String sql =
+        "EXPLAIN SELECT %s FROM numbers n LEFT JOIN LATERAL (SELECT %s) l ON true %s"
+            .formatted(outputs, item, Objects.toString(clause, ""));
+    String plan = String.join("\n", SharedCluster.getCluster().queryRows(sql));
+    assertThat(plan.contains("subquery(")).as(plan).isNotEqualTo(isJoin);
   }
 
   @Test

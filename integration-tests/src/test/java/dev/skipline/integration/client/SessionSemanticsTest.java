@@ -170,6 +170,11 @@ class SessionSemanticsTest {
       client.sendMessage('E', "c", 0);
       assertThat(client.synchronize()).contains("D:2").doesNotContain("E:");
       assertThat(client.runQuery("FETCH b")).contains("E:57014");
+
+      client.runQuery("ROLLBACK; SET statement_timeout = 0");
+      client.runQuery(
+          "BEGIN; DECLARE d CURSOR FOR SELECT pg_sleep(600); SET statement_timeout = 100");
+      assertThat(client.runQuery("FETCH d")).contains("E:57014");
     }
   }
 

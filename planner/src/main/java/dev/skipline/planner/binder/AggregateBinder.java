@@ -7,9 +7,11 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.function.RowKeys;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.sql.Node;
 import dev.skipline.sql.OrderItem;
@@ -84,15 +86,17 @@ final class AggregateBinder {
       throw BrokerCalls.createUndefinedFunctionError(call.name(), List.of());
     }
     List<Expression> arguments = bindArguments(call, function, binder);
+    Expression filter =
+        call.filter() == null ? Expression.TRUE : binder.bindPredicate(call.filter());
     Expression orderFilter =
-        call.order().isEmpty() ? Expression.TRUE : bindOrder(call, arguments, binder, calls);
+        call.order().isEmpty()
+            ? Expression.TRUE
+            : bindOrder(call, arguments, filter, binder, calls);
     if (INTERVAL_FUNCTIONS.contains(function)
         && !arguments.isEmpty()
         && arguments.getFirst().type().kind() == TypeKind.TIME) {
       arguments.set(0, context.createCast(arguments.getFirst(), DataType.INTERVAL));
     }
-    Expression filter =
-        call.filter() == null ? Expression.TRUE : binder.bindPredicate(call.filter());
     if (calls != null && binder.readsOnlyOuterColumns()) {
       throw SqlErrors.createUnsupportedError(
           "a subquery in an aggregate of an outer query's columns");
@@ -156,6 +160,7 @@ final class AggregateBinder {
   private static Expression bindOrder(
       Node.FunctionCall call,
       List<Expression> arguments,
+      Expression filter,
       ExpressionBinder binder,
       @Nullable DeferredCalls calls) {
     if (calls == null) {
@@ -183,9 +188,23 @@ final class AggregateBinder {
             "an aggregate with DISTINCT and an order other than that of its argument");
       } else {
         return calls.requireAggregateOrder(
-            keys, OrderItem.toSortKeys(call.order()), binder.context.plans);
+            PlanExpressions.mapExpressions(keys, key -> guardKey(key, filter)),
+            OrderItem.toSortKeys(call.order()),
+            binder.context.plans);
       }
     }
     return Expression.TRUE;
+  }
+
+  /**
+   * A sort key must not fail for a row that {@code filter} omits. A volatile filter cannot repeat.
+   */
+  private static Expression guardKey(Expression key, Expression filter) {
+    return filter.equals(Expression.TRUE)
+            || BrokerExpressions.isVolatile(filter)
+            || !FunctionProperties.canFail(key)
+        ? key
+        : new Expression.Call(
+            "case", List.of(filter, key, new Expression.Constant(null, key.type())), key.type());
   }
 }

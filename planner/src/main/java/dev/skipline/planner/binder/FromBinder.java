@@ -37,19 +37,19 @@ final class FromBinder {
    */
   private final EnclosingScope lateralScope;
 
-  /** The WHERE clause of the SELECT, which is used only for estimates. */
-  private final @Nullable Node where;
+  /** The query of the FROM clause, which is used only for estimates. */
+  private final @Nullable Query consumer;
 
-  FromBinder(BindContext context, EnclosingScope enclosing, @Nullable Node where) {
-    this(context, enclosing, enclosing, where);
+  FromBinder(BindContext context, EnclosingScope enclosing, @Nullable Query consumer) {
+    this(context, enclosing, enclosing, consumer);
   }
 
   private FromBinder(
       BindContext context,
       EnclosingScope enclosing,
       EnclosingScope lateralScope,
-      @Nullable Node where) {
-    this.where = where;
+      @Nullable Query consumer) {
+    this.consumer = consumer;
     this.context = context;
     this.enclosing = enclosing;
     this.lateralScope = lateralScope;
@@ -174,9 +174,9 @@ final class FromBinder {
                               enclosing,
                               lateralScope.withOuterColumns(
                                   left, leftColumns.orElse(lateralScope.outerColumns())),
-                              where)
+                              consumer)
                           .bindItem(join.right()))
-              .bindJoin(where);
+              .bindJoin(consumer);
       if (lateral != null) {
         return lateral;
       }

@@ -16,11 +16,14 @@ import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.planner.optimizer.RowEstimates;
 import dev.skipline.sql.FromItem;
 import dev.skipline.sql.Node;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.QueryBody;
 import dev.skipline.sql.SqlErrors;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -68,9 +71,9 @@ final class LateralJoin {
   /**
    * Returns null if the right input reads no column of the left.
    *
-   * @param where the WHERE clause of the join's SELECT
+   * @param consumer the query in whose FROM clause the join is
    */
-  @Nullable Relation bindJoin(@Nullable Node where) {
+  @Nullable Relation bindJoin(@Nullable Query consumer) {
     Relation checked = correlation.checkQuery(rightBinder);
     if (correlation.getOuterColumns().isEmpty()) {
       return null;
@@ -88,7 +91,7 @@ final class LateralJoin {
     if (context.executing) {
       Relation rewritten =
           new LateralRewrite(context, enclosing, join, left, rightBinder)
-              .bindJoin(checked, () -> estimateLeftRows(where));
+              .bindJoin(checked, () -> estimateLeftRows(consumer));
       if (rewritten != null) {
         return rewritten;
       }
@@ -168,24 +171,47 @@ final class LateralJoin {
         : new Plan.Unnest(input, arrays, elements);
   }
 
-  /** Applies the conjuncts of {@code where} that read only the left input. */
-  private double estimateLeftRows(@Nullable Node where) {
+  /** Applies the conjuncts of {@code consumer} that read only the left input, and its LIMIT. */
+  private double estimateLeftRows(@Nullable Query consumer) {
+    RowEstimates estimates = new RowEstimates(context.plans);
+    if (consumer == null || !(consumer.body() instanceof QueryBody.Select select)) {
+      return estimates.estimateRows(left.plan());
+    }
     List<Node> nodes = new ArrayList<>();
-    if (where != null) {
-      SubqueryJoins.collectConjuncts(where, nodes, 0);
+    if (select.where() != null) {
+      SubqueryJoins.collectConjuncts(select.where(), nodes, 0);
     }
     List<Expression> conjuncts = new ArrayList<>();
-    for (Node node : nodes) {
-      try {
-        conjuncts.add(
-            new ExpressionBinder(context.startQuery(false), left, EnclosingScope.NONE, "WHERE")
-                .bindPredicate(node));
-      } catch (SqlException _) {
-        // It reads another table, or its error is raised when the clause is bound.
-        Cancellation.checkCurrent();
-      }
+    nodes.forEach(node -> tryBind(binder -> binder.bindPredicate(node)).ifPresent(conjuncts::add));
+    double rowCount = estimates.estimateRows(new Plan.Selection(left.plan(), conjuncts));
+    Node limit = consumer.limit();
+    if (limit == null || !consumer.order().isEmpty() || !streamsRows(select)) {
+      return rowCount;
     }
-    return new RowEstimates(context.plans).estimateRows(new Plan.Selection(left.plan(), conjuncts));
+    return Math.min(rowCount, tryBind(binder -> binder.bindInteger(limit)).orElse(Long.MAX_VALUE));
+  }
+
+  /** Whether {@code select} can return a row before it has read all of its input. */
+  private boolean streamsRows(QueryBody.Select select) {
+    return select.groupBy() == null
+        && select.having() == null
+        && !select.distinct()
+        && SyntaxNodes.listNodes(select.items(), Node.FunctionCall.class).stream()
+            .noneMatch(call -> call.window() != null || context.factory.isAggregate(call.name()));
+  }
+
+  /** Binds a clause over the left input for an estimate, in a pass that is then discarded. */
+  private <T> Optional<T> tryBind(Function<ExpressionBinder, @Nullable T> clauseBinder) {
+    try {
+      return Optional.ofNullable(
+          clauseBinder.apply(
+              new ExpressionBinder(
+                  context.startQuery(false), left, EnclosingScope.NONE, "an estimate")));
+    } catch (SqlException _) {
+      // It reads another table, or its error is raised when the clause is bound.
+      Cancellation.checkCurrent();
+      return Optional.empty();
+    }
   }
 
   /** Returns the right input's rows that satisfy the join condition, converted to {@code types}. */

@@ -5,6 +5,8 @@ import static dev.skipline.engine.plan.PlanExpressions.mapExpressions;
 
 import com.google.common.collect.Lists;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
@@ -14,6 +16,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.optimizer.RowEstimates;
 import dev.skipline.sql.FromItem;
 import java.util.ArrayList;
@@ -37,7 +40,7 @@ record LateralRewrite(
 
   /**
    * @param checked the right input in a checking pass
-   * @param leftRowCount estimates the left rows that WHERE leaves
+   * @param leftRowCount estimates the left rows that the query needs
    */
   @Nullable Relation bindJoin(Relation checked, DoubleSupplier leftRowCount) {
     Relation joined =
@@ -167,6 +170,7 @@ record LateralRewrite(
     // A failing predicate above the join may move into the right input, and meet other keys there.
     if (rows == null
         || Decorrelation.canFail(rows)
+        || collectsAllValues(rows)
         || !decorrelation.canJoin()
         || estimateReadRows(rows) > ROWS_PER_QUERY * leftRowCount.getAsDouble()
         || !context.getSubqueryResults().trySpeculation()) {
@@ -194,6 +198,28 @@ record LateralRewrite(
             values,
             project.outputs()),
         right);
+  }
+
+  /**
+   * Whether a group holds all its values in memory, which a key without a left row could exceed.
+   */
+  private static boolean collectsAllValues(Plan plan) {
+    return (plan instanceof Plan.Aggregate aggregate
+            && !isLimited(aggregate.input())
+            && aggregate.groups().aggregates().stream()
+                .map(AggregateCall::function)
+                .anyMatch(function ->
+                    function.isOrderedSet()
+                        || function == AggregateFunction.ARRAY_AGG
+                        || function == AggregateFunction.STRING_AGG))
+        || plan.getInputs().stream().anyMatch(LateralRewrite::collectsAllValues);
+  }
+
+  /** Whether {@code plan} has the rows that a LIMIT leaves of each key. */
+  private static boolean isLimited(Plan plan) {
+    return plan instanceof Plan.Selection(Plan.Window window, var conjuncts)
+        ? window.findRowLimit(conjuncts) != ScanOutput.NO_LIMIT
+        : plan instanceof Plan.Unary unary && isLimited(unary.input());
   }
 
   /** Returns the rows that the leaves of {@code plan} have after their own filters. */

@@ -48,7 +48,7 @@ final class QueryBinder {
             Relation input =
                 select.from() == null
                     ? Relation.SINGLE_ROW
-                    : new FromBinder(context, enclosing, select.where()).bindItem(select.from());
+                    : new FromBinder(context, enclosing, query).bindItem(select.from());
             yield new SelectBinder(
                     context,
                     select,

@@ -191,7 +191,13 @@ final class SetFunctions {
       times.add(time);
       SqlLimits.checkCount(times.size(), SqlLimits.MAX_COMPUTED_ELEMENTS, "timestamps in a series");
     }
-    return times;
+    // Evenly spaced times take no memory while a batch of series is expanded.
+    long spacing = times.size() < 2 ? 0 : times.getLong(1) - first;
+    boolean isEven =
+        Long.signum(spacing) == direction
+            && IntStream.range(1, times.size())
+                .allMatch(index -> times.getLong(index) - times.getLong(index - 1) == spacing);
+    return isEven ? listIntegers(first, times.getLong(times.size() - 1), spacing) : times;
   }
 
   private static void checkStep(long step) {
