@@ -14,6 +14,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Column;
+import dev.skipline.ingest.rewrite.DeletionBarrier;
 import dev.skipline.ingest.rewrite.RowDeleter;
 import dev.skipline.ingest.worker.NodeSlots;
 import dev.skipline.ingest.worker.WriteJob;
@@ -21,6 +22,7 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.RowDeletion;
 import dev.skipline.planner.database.RowSelector;
 import dev.skipline.storage.part.Part;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,15 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
       // Like any build of learned parts, their correction avoids slow nodes.
       job.shareSlots(new NodeSlots(), 0);
     }
+    DeletionBarrier.awaitBarriers(catalog, job.getSchema().id(), context);
+    try (DeletionBarrier barrier = new DeletionBarrier(catalog, job.getSchema().id())) {
+      return commitWithRetries(barrier);
+    }
+  }
+
+  private long commitWithRetries(DeletionBarrier barrier) {
     for (int attempt = 1; ; attempt++) {
+      long startNanos = System.nanoTime();
       reserveLoads();
       try (CatalogLease lease = catalog.readState()) {
         CatalogState state = lease.getState();
@@ -57,6 +67,9 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
           if (attempt == MAX_ATTEMPTS) {
             throw failure;
           }
+          // Waiting longer than an attempt takes would save nothing.
+          barrier.blockOtherDeletes(
+              job.getWriteId(), Duration.ofNanos(System.nanoTime() - startNanos), context);
         }
       }
     }
@@ -66,7 +79,7 @@ record DeleteCommitter(Catalog catalog, WriteJob job, RowDeletion deletion, Quer
     return commit == null ? 0 : requireNonNull(commit.deletion()).countRows();
   }
 
-  /** Stops the compaction of the parts that may lose rows, until the transaction ends. */
+  /** Keeps merges of the parts that may lose rows from committing, until the transaction ends. */
   private void reserveLoads() {
     List<Part> parts =
         RowDeleter.findCandidates(
