@@ -15,7 +15,7 @@ conjuncts of `WHERE` on the left input. That ratio is an estimate and was not tu
 
 **Found in the fix,** by a model as a tester, who saw no wrong answer in 6,950 generated statements:
 
-- Below an outer `LIMIT 10`, the join computed every key, and an `array_agg` of a large key without a left row failed with `53200`. The estimate now applies that limit, and such aggregates stay a query per key.
+- Below an outer `LIMIT 10`, the join computed every key, and an `array_agg` of a large key without a left row failed with `53200`. The estimate now applies that limit to a left join that no later condition filters, and such aggregates stay a query per key.
 - A batch of 4,096 series of timestamps exceeded the memory. An evenly spaced series is now computed on demand, like one of integers.
 
 **Tests.** `LargeSubqueryTest`, `SqlFeatureDifferentialTest.lateralFormsMatch` and `membershipInManyValuesMatches`, and `lateral-and-recursive.sql`.

@@ -58,6 +58,7 @@ class LargeSubqueryTest {
           l.* | id FROM numbers WHERE bucket = n.id ORDER BY id LIMIT 1 | LIMIT 2 | false
           l.* | id FROM numbers WHERE bucket = n.id ORDER BY id LIMIT 1 | WHERE n.id = 2 | false
           count(*) | id FROM numbers WHERE bucket = n.id ORDER BY id LIMIT 1 | LIMIT 2 | true
+          l.* | id FROM numbers WHERE bucket = n.id ORDER BY id LIMIT 1 | WHERE l.id < 0 LIMIT 2 | true
           l.* | array_agg(id) FROM numbers WHERE bucket = n.id | | false
           """)
   void joinsALateralItemOnlyIfManyKeysAreNeeded(

@@ -85,6 +85,10 @@ class NamespaceClientTest {
         CREATE VIEW raw.nested AS
           SELECT calls.model, (SELECT calls.charge FROM "Mart".calls WHERE calls.tower = raw.calls.tower)
           FROM raw.calls UNION SELECT 'c', calls.charge FROM "Mart".calls ORDER BY 1;
+        CREATE VIEW raw.shadowed AS SELECT model FROM raw.calls
+          WHERE tower IN (SELECT calls.tower FROM (SELECT DISTINCT tower FROM "Mart".calls) calls);
+        CREATE VIEW raw.hidden AS SELECT model, (SELECT n FROM "Mart".calls, (SELECT calls.tower AS n) s)
+          FROM raw.calls;
         CREATE MATERIALIZED VIEW raw.charges AS SELECT *, count(*) FROM "Mart".calls GROUP BY 1, 2;
         ALTER TABLE raw.calls RENAME model TO handset; ALTER TABLE "Mart".calls ADD note text;
         ALTER TABLE "Mart".calls RENAME charge TO amount
@@ -106,6 +110,8 @@ class NamespaceClientTest {
     assertThat(queryRows("TABLE raw.joined")).containsExactly("a|5");
     assertThat(queryRows("SELECT concat(model, charge) FROM raw.nested"))
         .containsExactlyInAnyOrder("a5", "b", "c5");
+    assertThat(queryRows("TABLE raw.shadowed")).containsExactly("a");
+    assertThat(queryRows("TABLE raw.hidden")).containsExactlyInAnyOrder("a|1", "b|2");
     assertThat(queryRows("TABLE raw.charges")).containsExactly("1|5|1");
   }
 

@@ -185,7 +185,9 @@ final class LateralJoin {
     nodes.forEach(node -> tryBind(binder -> binder.bindPredicate(node)).ifPresent(conjuncts::add));
     double rowCount = estimates.estimateRows(new Plan.Selection(left.plan(), conjuncts));
     Node limit = consumer.limit();
-    if (limit == null || !consumer.order().isEmpty() || !streamsRows(select)) {
+    // Unless each left row gives a row, the LIMIT does not bound the left rows.
+    boolean keepsLeftRows = join.kind().preservesLeft() && conjuncts.size() == nodes.size();
+    if (limit == null || !keepsLeftRows || !consumer.order().isEmpty() || !streamsRows(select)) {
       return rowCount;
     }
     return Math.min(rowCount, tryBind(binder -> binder.bindInteger(limit)).orElse(Long.MAX_VALUE));
