@@ -1,10 +1,10 @@
 package dev.skipline.sql;
 
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class QualifierResolver {
   private static final Set<String> SET_OPERATORS = Set.of("union", "intersect", "except");
 
-  private static final Set<String> CLAUSES_AFTER_FROM = Set.of("where", "group", "having", "window", "order", "limit", "offset");
+  private static final Set<String> CLAUSES_AFTER_FROM =
+      Set.of("where", "group", "having", "window", "order", "limit", "offset");
   private static final Set<String> QUERY_KEYWORDS = Set.of("select", "with", "values");
 
   /** {@code end} is the position after the name of the table. */
@@ -31,9 +32,10 @@ final class QualifierResolver {
     /** The aliases of its subqueries, functions and parenthesized joins in FROM. */
     final Set<String> aliases = new HashSet<>();
 
-    /** The positions of its subqueries in FROM that are not LATERAL, which see none of its items. */
+    /**
+     * The positions of its subqueries in FROM that are not LATERAL, which see none of its items.
+     */
     final BitSet hiddenPositions = new BitSet();
-
 
     Block(int start, int depth) {
       this.start = start;
@@ -64,7 +66,7 @@ final class QualifierResolver {
     int depth = 0;
     String previousSymbol = "";
     for (int index = 0; index < tokens.size(); index++) {
- Token token = tokens.get(index);
+      Token token = tokens.get(index);
       // After a dot or AS, a keyword is the name of a column.
       String symbol =
           previousSymbol.equals(".") || previousSymbol.equals("as") ? "" : token.getSymbol();
@@ -86,7 +88,10 @@ final class QualifierResolver {
     }
   }
 
-  /** Notes what the token {@code index}, inside {@code depth} parentheses, adds to the FROM of {@code block}. */
+  /**
+   * Notes what the token {@code index}, inside {@code depth} parentheses, adds to the FROM of
+   * {@code block}.
+   */
   private void readFromToken(int index, String symbol, Block block, int depth) {
     String previous = getSymbol(index - 1);
     if (depth == block.depth && symbol.equals("from") && !previous.equals("distinct")) {
@@ -97,10 +102,11 @@ final class QualifierResolver {
       Token token = tokens.get(index);
       if (ViewText.isIdentifier(token) && Set.of(")", "as", "ordinality").contains(previous)) {
         block.aliases.add(token.text());
- aliasedBlocks.add(block);
+        aliasedBlocks.add(block);
       } else if (symbol.equals("(")
           && QUERY_KEYWORDS.contains(getSymbol(index + 1))
-          && (previous.equals("join") || (depth == block.depth && Set.of("from", ",").contains(previous)))) {
+          && (previous.equals("join")
+              || (depth == block.depth && Set.of("from", ",").contains(previous)))) {
         int last = index;
         for (int openCount = 1; openCount > 0; ) {
           String next = getSymbol(++last);
@@ -143,11 +149,16 @@ final class QualifierResolver {
       }
     }
     for (Block block : aliasedBlocks) {
-      if (schemaName == null && block.start > innermostStart && block.isVisibleAt(position) && block.aliases.contains(name)) {
+      if (schemaName == null
+          && block.start > innermostStart
+          && block.isVisibleAt(position)
+          && block.aliases.contains(name)) {
         return null;
       }
     }
-    return (innermost == null || innermost.alias() != null) ? null : new Qualifier(innermost, tokens.get(nameIndex).end());
+    return (innermost == null || innermost.alias() != null)
+        ? null
+        : new Qualifier(innermost, tokens.get(nameIndex).end());
   }
 
   private boolean isDot(int index) {
