@@ -12,6 +12,9 @@
 The test of Object Lock was an expected failure, and now also checks the digest's value and a large object. The others use new classes, and were not run
 without the fix. The four cases failed before and pass now. No real bucket with Object Lock was tried.
 
+A model, as a tester, found that a relayed upload at a steady 300 KB/s then failed with `--retry-seconds 10`, because the socket's buffer drains unobserved.
+An upload now gets up to 16 s more. `expire` still stops after a minute of throttling, since its lock has lapsed.
+
 A timeout on the rounds alone was rejected: nodes report no progress within a file, so it would fail a slow backup. A CRC32C header
 would need no second read, but not all compatible servers accept it.
 

@@ -18,12 +18,16 @@ otherwise a disk that loads have filled would refuse the `DELETE` that frees it.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| Compaction beside a backup took most of the reserve | Each job was small, and its replicas were not checked | Compaction and learned builds never enter it, and ask every replica. Other small writes get half of it. | `FullDiskTest.compactionWaitsUntilMoreThanTheReserveIsFree` |
+| Compaction beside a backup took most of the reserve | Each job was small, and its replicas were not checked | Compaction and learned builds never enter it, and ask every replica. | `FullDiskTest.compactionWaitsUntilMoreThanTheReserveIsFree` |
 | The advisor then dropped all learned data | Parts that only the backup held counted as lasting | They count as free unless a node is full | None |
 | A large `CREATE TABLE AS` failed with `53200` | Outputs that could not spill took the operators' memory (by reading) | They fail with `53100` beyond their share of the heap | `TaskOutputTest.outputsWithoutDiskSpaceTakeOnlyTheirShareOfMemory` |
 | Messages blamed a missing file, and a node for a full backup location | | They name the cause | The first test |
 
-These two tests were not run without the fixes, and the large run was not repeated.
+That repair at first also limited every other write to 1 MiB in the lower half of the reserve. A model, as a tester, showed that erasures, `DROP LOAD` and `DELETE` then
+stalled on disks that loads had filled, and that deleted rows were never reclaimed. The limit is gone, and a compaction that removes deleted rows counts as a small write unless a backup holds its inputs.
+A rewrite that needs over a sixteenth of the free space still waits for space, and many small statements can still use the reserve up.
+
+The two tests of the table were not run without the fixes, and the large run was not repeated.
 
 **Tests.** `FullDiskTest.statementsReportFullDisks` and `largeWritesLeaveTheReserveToLoads` (both seen failing), and `SqlExceptionTest`.
 `delete_on_full_disks_reports_retryable_error` passes. So does the new case `statements_fill_disks_before_load`: on 400 MiB of tmpfs, two

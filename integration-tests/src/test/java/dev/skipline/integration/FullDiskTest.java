@@ -98,6 +98,16 @@ class FullDiskTest {
     waitUntil(() -> !cluster.queryRows(partsSql).equals(partIds));
   }
 
+  /** The purge writes several MiB, deep within the reserve. */
+  @Test
+  void erasureCompletesWithinTheReserve() throws Exception {
+    cluster.executeSql("CREATE TABLE erased AS SELECT * FROM calls WHERE id < 60000");
+    try (var _ = diskFaults.setFreeSpace(512 << 20)) {
+      cluster.executeSql("DELETE FROM erased WHERE id = 1 WITH PURGE");
+      cluster.waitUntilResult("SELECT state FROM system.erasures", "complete");
+    }
+  }
+
   @Test
   void nodesOnOneDiskShareItsFreeSpace() throws Exception {
     long freeBytes = 256 << 20;

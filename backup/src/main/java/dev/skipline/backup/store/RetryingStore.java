@@ -31,6 +31,11 @@ public final class RetryingStore implements ObjectStore {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(4);
 
+  /** An upload shows no progress while a socket's buffer drains, at this rate or faster. */
+  private static final long SEND_BUFFER_BYTES = 4 << 20;
+
+  private static final long MIN_BYTES_PER_SECOND = 256 << 10;
+
   private interface Call<T> {
     T run(Runnable reportProgress) throws IOException;
   }
@@ -60,7 +65,8 @@ public final class RetryingStore implements ObjectStore {
               delegate.putObject(
                   key, byteCount, () -> observeReads(openContent.get(), reportProgress));
               return true;
-            });
+            },
+            Duration.ofSeconds(Math.min(byteCount, SEND_BUFFER_BYTES) / MIN_BYTES_PER_SECOND));
   }
 
   @Override
@@ -146,14 +152,22 @@ public final class RetryingStore implements ObjectStore {
             });
   }
 
-  /** The progress of a failed attempt is lost, so the timeout counts from the first stall. */
   private <T> T callWithRetries(String key, Call<T> call) throws IOException {
+    return callWithRetries(key, call, Duration.ZERO);
+  }
+
+  /**
+   * The progress of a failed attempt is lost, so the timeout counts from the first stall.
+   *
+   * @param drainTime how long the call may go on unobserved after each report of progress
+   */
+  private <T> T callWithRetries(String key, Call<T> call, Duration drainTime) throws IOException {
     AtomicLong progressNanos = new AtomicLong();
     long stallNanos = 0;
     Duration delay = POLL_INTERVAL;
     for (boolean isFirst = true; ; isFirst = false) {
       try {
-        return runAttempt(key, call, Comparators.min(timeout, ATTEMPT_TIMEOUT), progressNanos);
+        return runAttempt(key, call, Comparators.min(timeout, ATTEMPT_TIMEOUT), drainTime, progressNanos);
       } catch (TransientStoreException failure) {
         stallNanos = isFirst ? progressNanos.get() : stallNanos;
         hasConnected = hasConnected || failure.isFromServer();
@@ -168,14 +182,14 @@ public final class RetryingStore implements ObjectStore {
   }
 
   private <T> T callOnce(String key, Call<T> call) throws IOException {
-    return runAttempt(key, call, timeout, new AtomicLong());
+    return runAttempt(key, call, timeout, Duration.ZERO, new AtomicLong());
   }
 
-  private <T> T runAttempt(String key, Call<T> call, Duration maxStall, AtomicLong progressNanos)
+  private <T> T runAttempt(String key, Call<T> call, Duration maxStall, Duration drainTime, AtomicLong progressNanos)
       throws IOException {
     progressNanos.set(System.nanoTime());
     Future<T> result = threads.submit(() -> call.run(() -> progressNanos.set(System.nanoTime())));
-    while (!isOverdue(progressNanos.get(), maxStall) || result.isDone()) {
+    while (!isOverdue(progressNanos.get() + drainTime.toNanos(), maxStall) || result.isDone()) {
       try {
         Uninterruptibles.getUninterruptibly(result, POLL_INTERVAL);
         hasConnected = true;

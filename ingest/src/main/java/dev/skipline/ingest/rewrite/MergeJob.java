@@ -80,7 +80,7 @@ final class MergeJob {
         WriteJob job = new WriteJob(catalog, client, tableId, true)) {
       if (throttlingSlots != null) {
         job.throttleTasks(throttlingSlots);
-      } else {
+      } else if (!freesSpace(catalog.getCachedState())) {
         job.avoidLoadReserve();
       }
       if (blocksDeletes && !awaitReservations(job)) {
@@ -100,6 +100,14 @@ final class MergeJob {
         return discardedDays;
       }
     }
+  }
+
+  /** Returns whether a merge drops deleted rows, and no backup would keep its sources. */
+  private boolean freesSpace(CatalogState state) {
+    return state.retained().holds().endWriteIds().isEmpty()
+        && merges.values().stream()
+            .flatMap(merge -> merge.sources().stream())
+            .anyMatch(part -> part.deletions() != null);
   }
 
   /** Takes the sources as they are in {@code state}, and returns whether any merge remains. */

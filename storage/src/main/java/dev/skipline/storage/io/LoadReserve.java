@@ -17,9 +17,6 @@ public final class LoadReserve {
   /** A consumer of at most this fraction of the free space may use the reserve. */
   private static final int SMALL_USE_DIVISOR = 16;
 
-  /** In the lower half of the reserve it must also be this small, since small uses add up. */
-  private static final long MAX_TINY_USE_BYTES = 1 << 20;
-
   private LoadReserve() {}
 
   /**
@@ -30,26 +27,25 @@ public final class LoadReserve {
   public static void checkSpace(Path directory, long usedBytes) {
     File file = directory.toFile();
     long freeBytes = file.getUsableSpace();
-    boolean isSmall = usedBytes <= freeBytes / SMALL_USE_DIVISOR;
-    if (!isSmall || usedBytes > MAX_TINY_USE_BYTES) {
-      checkFreeBytes(file, freeBytes, isSmall ? 2 : 1);
+    if (usedBytes > freeBytes / SMALL_USE_DIVISOR) {
+      checkFreeBytes(file, freeBytes);
     }
   }
 
   /** Throws DISK_FULL if only the reserve is free in the file system of {@code directory}. */
   public static void checkReserveIntact(Path directory) {
     File file = directory.toFile();
-    checkFreeBytes(file, file.getUsableSpace(), 1);
+    checkFreeBytes(file, file.getUsableSpace());
   }
 
-  private static void checkFreeBytes(File file, long freeBytes, int reserveDivisor) {
+  private static void checkFreeBytes(File file, long freeBytes) {
     // Both sizes are 0 for a missing directory, whose writes report their own errors.
     long totalBytes = file.getTotalSpace();
     long reservedBytes =
         MIN_BYTES
             + Math.clamp(
                 DEFAULT_BYTES, totalBytes / MIN_SIZE_DIVISOR, totalBytes / MAX_SIZE_DIVISOR);
-    if (totalBytes > 0 && freeBytes < reservedBytes / reserveDivisor) {
+    if (totalBytes > 0 && freeBytes < reservedBytes) {
       throw SqlException.of(
           SqlState.DISK_FULL,
           "the disk is nearly full: %d MiB are free, and the last %d MiB are reserved for loads",
