@@ -167,7 +167,8 @@ public final class RetryingStore implements ObjectStore {
     Duration delay = POLL_INTERVAL;
     for (boolean isFirst = true; ; isFirst = false) {
       try {
-        return runAttempt(key, call, Comparators.min(timeout, ATTEMPT_TIMEOUT), drainTime, progressNanos);
+        return runAttempt(
+            key, call, Comparators.min(timeout, ATTEMPT_TIMEOUT), drainTime, progressNanos);
       } catch (TransientStoreException failure) {
         stallNanos = isFirst ? progressNanos.get() : stallNanos;
         hasConnected = hasConnected || failure.isFromServer();
@@ -185,7 +186,8 @@ public final class RetryingStore implements ObjectStore {
     return runAttempt(key, call, timeout, Duration.ZERO, new AtomicLong());
   }
 
-  private <T> T runAttempt(String key, Call<T> call, Duration maxStall, Duration drainTime, AtomicLong progressNanos)
+  private <T> T runAttempt(
+      String key, Call<T> call, Duration maxStall, Duration drainTime, AtomicLong progressNanos)
       throws IOException {
     progressNanos.set(System.nanoTime());
     Future<T> result = threads.submit(() -> call.run(() -> progressNanos.set(System.nanoTime())));
