@@ -11,7 +11,7 @@ Its cores were added to those of loads and builds, so a long statement started o
 
 ## The search
 
-All runs had the tuning templates, 77M rows × 40 columns in the page cache, a 15 s client timeout and one machine of 32 cores.
+Unless stated, runs had the tuning templates, 77M rows × 40 columns in the page cache, a 15 s client timeout and one machine of 32 cores.
 
 **A cluster that has learned shows nothing.** On four storage nodes, each build learned for 130 s at 300 queries/s, restarted, and got 600 for 60 s. The nodes were 37 to 42% busy, and no query failed.
 
@@ -45,6 +45,15 @@ The same layout, learned anew, with the builds rotating through the cores:
 | Long queries failed or over 10 s, % of the first 15 s | 5.0, 2.5, 3.5 | 30.1, 31.1, 32.7 | 6.2, 2.8, 5.1 |
 | Short queries failed, of about 19,400 | 1, 0, 0 | 10, 2, 2 | 1, 0, 1 |
 
-**Remaining.** 20 to 83 more long queries failed than on 906d618a in each run. The cause was not isolated; the refusal of starved statements is new since then.
+The held-back templates were used once, after the fix. Four storage nodes had learned the tuning templates under 906d618a for 130 s. Each build restarted on a copy and got 600 queries/s for 55 s, with a load every 30 s.
+The order was 906d618a, before, after, and then the reverse with other literals. The record of the first comparison is lost, so this may not be its procedure: 906d618a failed no query there.
+
+| | 906d618a | Before the fix | After it |
+|---|---|---|---|
+| Long queries failed | 537, 131 | 584, 435 | 408, 51 |
+| Short queries failed | 3, 0 | 0, 0 | 0, 0 |
+| Long p99 of the worst 20 s, in seconds | 15.0, 15.0 | 14.4, 13.1 | 14.7, 8.4 |
+
+**Remaining.** On one node, 20 to 83 more long queries failed than on 906d618a in each run. The cause was not isolated; the refusal of starved statements is new since then.
 
 **Cost.** None was seen in a [cold start](V37-long-statements-fill-limits.md#cold-starts-on-one-node), but those runs vary too much to show a small one.
