@@ -39,5 +39,10 @@ The broker, the catalog and the driver shared six cores. Each figure is one run,
 
 Refusing starved narrow statements doubled the refusals of short queries and did not shorten the recovery, so it was not kept.
 
-Each build also had a run that did not recover. The node's scans then used only 0.9 to 1.5 cores, against about 2, which points to the broker or the driver. Clients that time out reconnect, and their logins may sustain the overload; that was not examined.
+Each build also had a run that did not recover. The node's scans then used only 0.9 to 1.5 cores, against about 2.
 In one further run of one of the first two builds, the broker accepted no connection afterwards. The figures of those two and the log were lost.
+
+**The broker is what does not recover.** In 18 more starts of the current rules, at 400 or 500 queries/s, over 99% of the short queries still missed from 45 to 60 s in three, and 16 and 34% in two others.
+In those three, the broker used 4.8 to 5.1 of the six cores and the driver 0.5 to 0.8. Their thread dumps had 43 to 646 threads runnable or blocked in `CpuScheduler.callScheduled` or `countNewRequests`, which take the scheduler's monitor.
+Two also had 47 and 61 threads at once in `KeyRange.buildBitmap`, which has no preemption point. A statement starts without a turn, so nothing bounds such threads, and presumably they keep the monitor's holder from a core.
+No broker exited. Preemption points in `JoinKeys`, and a count of waiting requests that needs no monitor, have not been tried.
