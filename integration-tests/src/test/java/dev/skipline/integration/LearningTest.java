@@ -309,6 +309,21 @@ class LearningTest {
     });
   }
 
+  /** No build covers the rows of an open transaction, so a discarded part stays missing. */
+  @Test
+  @ExpectedFailure("L4")
+  void restoredRemovalKeepsLearnedParts() throws Exception {
+    KnownIssues.runSetup(() -> waitUntilLearned(List.of(PLAIN_ROLLUP)));
+    cluster.executeSql("DELETE FROM events WHERE amount % 7 = 0");
+    KnownIssues.runSetup(() -> waitUntilLearned(List.of(PLAIN_ROLLUP)));
+    String removalId = cluster.queryRows("SELECT max(removal_id) FROM system.removals").getFirst();
+    executeSql(connection, "BEGIN");
+    executeSql(connection, "RESTORE REMOVAL " + removalId);
+    boolean isStillLearned = isLearned(PLAIN_ROLLUP.formatted(0));
+    executeSql(connection, "ROLLBACK");
+    assertThat(isStillLearned).isTrue();
+  }
+
   @Test
   void deletesAndErasuresKeepLearnedPartsCurrent() throws Throwable {
     // The planted rows are in a rollup's key, in an index's key, and in its rows without a key.
