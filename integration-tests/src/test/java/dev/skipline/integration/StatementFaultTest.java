@@ -94,6 +94,10 @@ class StatementFaultTest {
       this.resultBefore = resultBefore;
       this.resultAfter = resultAfter;
     }
+
+    boolean hasCondition() {
+      return sql.contains("?");
+    }
   }
 
   private record Session(Kind kind, String table, int hour, Connection connection) {
@@ -186,13 +190,18 @@ class StatementFaultTest {
     List<Session> sessions = openSessions();
     for (Session session : sessions) {
       // The statements without a condition are short.
-      int maxMillis = session.kind.sql.contains("?") ? 1000 : 30;
+      int maxMillis = session.kind.hasCondition() ? 1000 : 30;
       TestCluster.executeSql(
           session.connection, "SET statement_timeout = " + RANDOM.nextInt(1, maxMillis));
     }
     List<String> outcomes = joinAll(startStatements(sessions, ENDLESS_WORK));
     waitUntilIdle();
     assertEffects(sessions, outcomes, SUCCESS, "57014", "40003");
+    for (int index = 0; index < sessions.size(); index++) {
+      if (sessions.get(index).kind.hasCondition()) {
+        assertThat(outcomes.get(index)).as(sessions.get(index).kind.name()).isEqualTo("57014");
+      }
+    }
   }
 
   @Test
@@ -201,7 +210,7 @@ class StatementFaultTest {
     List<String> outcomes = new ArrayList<>();
     for (Session session : sessions) {
       CompletableFuture<String> outcome = session.startStatement(ENDLESS_WORK);
-      Thread.sleep(RANDOM.nextInt(10, session.kind.sql.contains("?") ? 500 : 60));
+      Thread.sleep(RANDOM.nextInt(10, session.kind.hasCondition() ? 500 : 60));
       session.connection.abort(Runnable::run);
       outcomes.add(outcome.join());
     }

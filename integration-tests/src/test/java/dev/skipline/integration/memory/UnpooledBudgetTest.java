@@ -25,6 +25,7 @@ class UnpooledBudgetTest {
       Map.of(
           "Authenticator: catalog read", "one login per socket, which reads no table",
           "DictionaryColumn: dictionary", "the limits on a dictionary and on its join table",
+          "MergeJob: merges", "itself the pool of all merges of its process, an eighth of the heap",
           "PartialPartitioner: empty states", "the states of no rows",
           "PlanningBroker: query", "a benchmark, which no node runs",
           "QuerySource: query rows", "the reservation of its task in the WorkExecutor",
