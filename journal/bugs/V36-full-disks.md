@@ -25,7 +25,8 @@ otherwise a disk that loads have filled would refuse the `DELETE` that frees it.
 
 That repair at first also limited every other write to 1 MiB in the lower half of the reserve. A model, as a tester, showed that erasures, `DROP LOAD` and `DELETE` then
 stalled on disks that loads had filled, and that deleted rows were never reclaimed. The limit is gone, and a compaction that removes deleted rows counts as a small write unless a backup holds its inputs.
-A rewrite that needs over a sixteenth of the free space still waits for space, and many small statements can still use the reserve up.
+The same tester then stalled an erasure with 100 MiB free, so its purge is exempt while no backup runs (`FullDiskTest.erasureCompletesWithinTheReserve`), and can briefly displace a load.
+Another rewrite that needs over a sixteenth of the free space still waits for space, and many small statements can still use the reserve up.
 
 The two tests of the table were not run without the fixes, and the large run was not repeated.
 

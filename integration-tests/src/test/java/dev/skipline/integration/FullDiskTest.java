@@ -98,11 +98,11 @@ class FullDiskTest {
     waitUntil(() -> !cluster.queryRows(partsSql).equals(partIds));
   }
 
-  /** The purge writes several MiB, deep within the reserve. */
+  /** The purge writes over a sixteenth of the free space. */
   @Test
   void erasureCompletesWithinTheReserve() throws Exception {
     cluster.executeSql("CREATE TABLE erased AS SELECT * FROM calls WHERE id < 60000");
-    try (var _ = diskFaults.setFreeSpace(512 << 20)) {
+    try (var _ = diskFaults.setFreeSpace(NEARLY_FULL_BYTES)) {
       cluster.executeSql("DELETE FROM erased WHERE id = 1 WITH PURGE");
       cluster.waitUntilResult("SELECT state FROM system.erasures", "complete");
     }

@@ -80,7 +80,10 @@ final class MergeJob {
         WriteJob job = new WriteJob(catalog, client, tableId, true)) {
       if (throttlingSlots != null) {
         job.throttleTasks(throttlingSlots);
-      } else if (!freesSpace(catalog.getCachedState())) {
+        if (!isBackupRunning()) {
+          job.allowLoadReserve();
+        }
+      } else if (isBackupRunning() || !dropsDeletedRows()) {
         job.avoidLoadReserve();
       }
       if (blocksDeletes && !awaitReservations(job)) {
@@ -102,12 +105,15 @@ final class MergeJob {
     }
   }
 
-  /** Returns whether a merge drops deleted rows, and no backup would keep its sources. */
-  private boolean freesSpace(CatalogState state) {
-    return state.retained().holds().endWriteIds().isEmpty()
-        && merges.values().stream()
-            .flatMap(merge -> merge.sources().stream())
-            .anyMatch(part -> part.deletions() != null);
+  /** A backup keeps the sources, so the outputs then only add to the disks. */
+  private boolean isBackupRunning() {
+    return !catalog.getCachedState().retained().holds().endWriteIds().isEmpty();
+  }
+
+  private boolean dropsDeletedRows() {
+    return merges.values().stream()
+        .flatMap(merge -> merge.sources().stream())
+        .anyMatch(part -> part.deletions() != null);
   }
 
   /** Takes the sources as they are in {@code state}, and returns whether any merge remains. */
